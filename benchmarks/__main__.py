@@ -25,7 +25,7 @@ from benchmarks.measure import WAYBILL, System
 from benchmarks.parts import PARTS, Round
 from benchmarks.results import Results
 from benchmarks.summary import against_targets, gates, summarise
-from drills.cluster import REPOSITORY, ClusterError
+from drills.launcher import REPOSITORY, ClusterError
 
 
 def main() -> None:

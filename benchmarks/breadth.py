@@ -22,7 +22,8 @@ from pathlib import Path
 from benchmarks.measure import WAYBILL, System
 from benchmarks.mongodb import ReplicaSet, ShardedCluster
 from benchmarks.results import Results
-from drills.cluster import REPOSITORY, Cluster, ClusterError
+from drills.cluster import Cluster
+from drills.launcher import REPOSITORY, ClusterError
 
 PROGRAM = REPOSITORY / "target/benchmarks/breadth"
 RUNS = "breadth.jsonl"

@@ -16,7 +16,8 @@ from pathlib import Path
 
 from benchmarks.mongodb import ReplicaSet
 from benchmarks.round_trips import one_millisecond_apart
-from drills.cluster import REPOSITORY, Cluster, ClusterError
+from drills.cluster import Cluster
+from drills.launcher import REPOSITORY, ClusterError
 
 WAYBILL = os.environ.get("WAYBILL") or str(REPOSITORY / "target/release/waybill")
 STOCK_DRIVER = REPOSITORY / "target/benchmarks/stock-driver"

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pymongo
 
-from drills.cluster import Process, wait_for
+from drills.cluster import Process
+from drills.launcher import wait_for
 
 # scripts/install-missing puts it there.
 MONGOD = Path(__file__).parents[1] / "target/mongodb/bin/mongod"

@@ -15,11 +15,10 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-SCRIPTS = ROOT / "tests/bugs"
-WAYBILL = Path(os.environ.get("WAYBILL") or ROOT / "target/release/waybill").resolve()
+from drills.launcher import REPOSITORY, WAYBILL
+
+SCRIPTS = REPOSITORY / "tests/bugs"
 PORTS_EACH = 20
 SECONDS_EACH = 420
 
@@ -44,7 +43,7 @@ class Bug:
         return [cls(name, {"open": True, "fixed": False}[state], frozenset(notes)) for state, name, *notes in filter(None, lines)]
 
     def run(self, port: int) -> tuple[Verdict, str]:
-        environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(ROOT)}
+        environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(REPOSITORY)}
         command = [sys.executable, SCRIPTS / f"{self.name}.py", WAYBILL]
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             try:

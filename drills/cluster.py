@@ -1,4 +1,4 @@
-"""A cluster on one machine, driven only through `waybill cluster`, signals and the firewall.
+"""A drill's cluster on one machine, with a firewall between its processes.
 
     with Cluster(port=27100, groups=5) as cluster:
         primary = cluster.primary("g0")
@@ -16,26 +16,17 @@ import abc
 import contextlib
 import dataclasses
 import itertools
-import json
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TypeVar
 
-REPOSITORY = Path(__file__).resolve().parent.parent
-WAYBILL = os.environ.get("WAYBILL") or str(REPOSITORY / "target/release/waybill")
-T = TypeVar("T")
-
-
-class ClusterError(Exception):
-    """A command failed, or the cluster did not reach the state that was waited for."""
+from drills.launcher import ROUTERS, WAYBILL, ClusterError, Entry, Launcher, paused, run, send, wait_for
 
 
 class Watched(abc.ABC):
@@ -63,26 +54,23 @@ class Watched(abc.ABC):
             f"a primary of {group}",
             timeout_s,
         )
-        return max(claimants, key=lambda member: member.term)
+        return max(claimants, key=lambda member: member.term or 0)
 
     def wait_until_healthy(self, timeout_s: float = 60) -> None:
         wait_for(lambda: not unhealthy(self.status()), "every process to be up and caught up", timeout_s)
 
 
-class Cluster(Watched):
+class Cluster(Launcher, Watched):
     """`settings` are passed as `--set KEY=VALUE`. The binary is `$WAYBILL`, or else the release build."""
 
-    def __init__(self, port: int, groups: int = 3, routers: int = 2, settings: dict | None = None):
-        self.binary = WAYBILL
+    def __init__(self, port: int, groups: int = 3, routers: int = ROUTERS, settings: dict | None = None):
         self.port = port
         self.uri = ""
         self.firewall = Firewall(f"waybill_drill_{port}")
         # A drill may keep files of its own in `scratch`; they are deleted with the cluster's data.
         self.scratch = Path(tempfile.mkdtemp(prefix=f"waybill-drill-{port}-"))
-        self.directory = self.scratch / "cluster"
-        self._shape = ["--groups", groups, "--routers", routers, "--port", port]
-        for key, value in (settings or {}).items():
-            self._shape += ["--set", f"{key}={str(value).lower() if isinstance(value, bool) else value}"]
+        super().__init__(WAYBILL, self.scratch / "cluster")
+        self._groups, self._routers, self._settings = groups, routers, dict(settings or {})
 
     def __enter__(self) -> "Cluster":
         if threading.current_thread() is threading.main_thread():
@@ -94,7 +82,7 @@ class Cluster(Watched):
             raise
         return self
 
-    def __exit__(self, *_) -> None:
+    def __exit__(self, *_: object) -> None:
         self.close()
 
     def close(self) -> None:
@@ -105,24 +93,17 @@ class Cluster(Watched):
         shutil.rmtree(self.scratch, ignore_errors=True)
 
     def up(self) -> None:
-        """Starts whatever is not running, and returns once every group has a primary."""
-        self._command("up", "--detach", *self._shape)
-        self.uri = json.loads(self._command("status", "--json"))["uri"]
-
-    def down(self) -> None:
-        self._command("down")
+        self.launch(self.port, self._groups, self._settings, self._routers)
+        self.uri = self.report()["uri"]
 
     def start(self, process: "Process", environment: dict | None = None) -> None:
-        self._command("start", process.name, environment=environment)
-
-    def operate(self, verb: str, *arguments) -> str:
-        """Runs `waybill cluster VERB` to its end, and returns what it printed."""
-        return self._command(verb, *arguments)
+        self.run("start", process.name, environment=environment)
 
     def status(self) -> list["Process"]:
-        return [Process.parse(entry) for entry in json.loads(self._command("status", "--json"))["processes"]]
+        return [Process.parse(entry) for entry in self.processes()]
 
     def store_bytes(self, member: "Process") -> int:
+        assert member.data_dir, f"{member.name} has no store"
         return sum(file.stat().st_size for kind in ("*.sst", "*.blob") for file in Path(member.data_dir).rglob(kind))
 
     # A `Process` is a snapshot: after a restart, ask for it again before sending it a signal.
@@ -137,27 +118,18 @@ class Cluster(Watched):
         """SIGTERM to all at once. Returns when they are gone."""
         self._end(processes, signal.SIGTERM)
 
-    @contextlib.contextmanager
-    def paused(self, *processes: "Process") -> Iterator[None]:
-        _send(processes, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            _send(processes, signal.SIGCONT)
+    def paused(self, *processes: "Process") -> contextlib.AbstractContextManager[None]:
+        return paused(_pids(processes), missing_ok=True)
 
     def save_logs(self, destination: Path) -> None:
         destination.mkdir(parents=True, exist_ok=True)
-        for log in [*self.directory.glob("*.log"), *self.directory.glob("logs/*")]:
+        for log in self.log_files():
             shutil.copy(log, destination)
 
     def _end(self, processes: Iterable["Process"], how: signal.Signals) -> None:
-        _send(processes, how)
+        send(_pids(processes), how, missing_ok=True)
         for process in processes:
-            wait_for(lambda p=process: not p.is_running(), f"{process.name} to exit on {how.name}", 30, every_s=0.01)
-
-    def _command(self, verb: str, *arguments, environment: dict | None = None) -> str:
-        argv = [self.binary, "cluster", verb, "--dir", self.directory, *arguments]
-        return run(*argv, env={**os.environ, **(environment or {})})
+            wait_for(process.has_exited, f"{process.name} to exit on {how.name}", 30, every_s=0.01)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -183,8 +155,9 @@ class Process:
     waiting_for: str | None = None
 
     @classmethod
-    def parse(cls, entry: dict) -> "Process":
-        return cls(**{field.name: entry.get(field.name) for field in dataclasses.fields(cls)})
+    def parse(cls, entry: Entry) -> "Process":
+        known: Entry = {field.name: entry.get(field.name) for field in dataclasses.fields(cls)}
+        return cls(**known)
 
     def is_running(self) -> bool:
         """A process that nobody has reaped counts as gone once its last thread, and so its files, are."""
@@ -194,6 +167,9 @@ class Process:
         except OSError:
             return False
         return state != "Z" or len(threads) > 1
+
+    def has_exited(self) -> bool:
+        return not self.is_running()
 
 
 class Firewall:
@@ -214,7 +190,9 @@ class Firewall:
             return f"nftables is missing, or needs root: {error}"
         return None
 
-    def cut(self, these: Iterable[Process], those: Iterable[Process], one_way: bool = False, loss_percent: int = 100):
+    def cut(
+        self, these: Iterable[Process], those: Iterable[Process], one_way: bool = False, loss_percent: int = 100
+    ) -> contextlib.AbstractContextManager[None]:
         """For the length of a `with` block, drops what `these` send to `those`, and the reverse unless `one_way`."""
         verdict = "drop" if loss_percent == 100 else f"numgen random mod 100 < {loss_percent} drop"
         return self.rules("inet", "input", [f"{match} {verdict}" for match in between(these, those, one_way)])
@@ -253,30 +231,5 @@ def unhealthy(processes: list[Process]) -> list[Process]:
     ]
 
 
-def wait_for(condition: Callable[[], T], what: str, timeout_s: float, every_s: float = 0.1) -> T:
-    """Returns the first true value of `condition`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := condition()):
-        if time.monotonic() > deadline:
-            raise ClusterError(f"waited {timeout_s:g} s for {what}")
-        time.sleep(every_s)
-    return value
-
-
-def run(*argv, input: str = "", **options) -> str:
-    """Runs a command to its end and returns what it printed."""
-    words = [str(word) for word in argv]
-    try:
-        result = subprocess.run(words, input=input, capture_output=True, text=True, timeout=180, **options)
-    except (OSError, subprocess.TimeoutExpired) as error:
-        raise ClusterError(f"{' '.join(words)}: {error}") from error
-    if result.returncode != 0:
-        raise ClusterError(f"{' '.join(words)}: {result.stderr.strip() or result.stdout.strip()}")
-    return result.stdout
-
-
-def _send(processes: Iterable[Process], what: signal.Signals) -> None:
-    for process in processes:
-        if process.pid:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process.pid, what)
+def _pids(processes: Iterable[Process]) -> list[int]:
+    return [process.pid for process in processes if process.pid]

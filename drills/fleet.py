@@ -19,7 +19,8 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks import fleet
-from drills.cluster import Process, Watched, wait_for
+from drills.cluster import Process, Watched
+from drills.launcher import wait_for
 
 OPERATOR_PATIENCE_S = 900
 # Under the main job a primary commits entries far more often than this, and it stays primary for far longer.

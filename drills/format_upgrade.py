@@ -17,7 +17,8 @@ import time
 from typing import Any
 
 from drills import staging
-from drills.cluster import WAYBILL, Cluster, wait_for
+from drills.cluster import Cluster
+from drills.launcher import WAYBILL, wait_for
 from drills.staging import Broken, HeldCommits, Transfer, connect, require, say
 
 COMMITS = 100
@@ -32,7 +33,7 @@ def interrupt_a_start(cluster: Cluster, dice: random.Random) -> int:
         return sum(len(list(store.glob("format.*"))) > 1 for store in cluster.directory.glob("*/store"))
 
     wanted = min(marked() + 1, len(list(cluster.directory.glob("*/store"))))
-    command = [WAYBILL, "cluster", "up", "--detach", "--dir", str(cluster.directory)]
+    command = [str(WAYBILL), "cluster", "up", "--detach", "--dir", str(cluster.directory)]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as launcher:
         delay_s = dice.uniform(0, 2) if wanted == marked() else 0
         wait_for(lambda: marked() >= wanted, "a store to be opened by the new build", 60, every_s=0.002)
@@ -67,7 +68,7 @@ async def drill(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     require(prepared >= 3 * COMMITS, f"only {prepared} prepares are held")
     cluster.kill(*processes)
 
-    cluster.binary, dice = WAYBILL, random.Random(args.seed)
+    cluster.binary, dice = str(WAYBILL), random.Random(args.seed)
     marked = [interrupt_a_start(cluster, dice) for _ in range(args.kills)]
     say(f"stores of the new format at each kill: {marked}")
     began = time.monotonic()
@@ -83,7 +84,7 @@ async def drill(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
 
 def under_load(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     progress, output = cluster.scratch / "bench.log", cluster.scratch / "bench.json"
-    command = [WAYBILL, "bench", "--uri", f"mongodb://127.0.0.1:{args.port}/", "--json", "--seconds", "3000"]
+    command = [str(WAYBILL), "bench", "--uri", f"mongodb://127.0.0.1:{args.port}/", "--json", "--seconds", "3000"]
     command += ["--rate", str(args.rate), "--docs", str(args.docs), "--timeout", str(staging.PATIENCE_S)]
     with progress.open("w") as errors, output.open("w") as printed, subprocess.Popen(command, stdout=printed, stderr=errors) as job:
         try:

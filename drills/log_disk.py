@@ -16,7 +16,8 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from drills.bugs import SCRIPTS, WAYBILL
+from drills.bugs import SCRIPTS
+from drills.launcher import WAYBILL
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--file-system", choices=["ext4", "xfs"], default="ext4")

@@ -18,8 +18,9 @@ import pymongo
 from pymongo.asynchronous.collection import AsyncCollection
 
 from drills import staging
-from drills.cluster import Cluster, Process, wait_for
+from drills.cluster import Cluster, Process
 from drills.fleet import LeadMoved
+from drills.launcher import wait_for
 from drills.staging import DATABASE, MainJob, connect, require, say
 
 BALLAST_DOCUMENT_BYTES = 16 << 10

@@ -14,7 +14,8 @@ from asyncio.subprocess import PIPE, Process
 from collections.abc import AsyncIterator
 
 from benchmarks.mongodb import ShardedCluster
-from drills.cluster import WAYBILL, Cluster, run
+from drills.cluster import Cluster
+from drills.launcher import WAYBILL, run
 from drills.staging import require, say
 
 DATABASE = "larkspur"

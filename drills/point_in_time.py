@@ -23,7 +23,8 @@ from pymongo import MongoClient
 from pymongo.client_session import ClientSession
 from pymongo.database import Database
 
-from drills.cluster import WAYBILL, Cluster, run, wait_for
+from drills.cluster import Cluster
+from drills.launcher import WAYBILL, run, wait_for
 from drills.staging import PATIENCE_S, require, say
 
 DATABASE = "larkspur"
@@ -33,7 +34,7 @@ LOSS_MAX_S = 15
 
 @contextlib.contextmanager
 def started(log: Path, *arguments: object) -> Iterator[subprocess.Popen]:
-    command = [WAYBILL, *map(str, arguments)]
+    command = [str(WAYBILL), *map(str, arguments)]
     with log.open("w") as errors, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors) as process:
         try:
             yield process
@@ -80,7 +81,7 @@ class Drill:
 
     def restore(self, moment: str, *flags: str) -> float:
         began = time.monotonic()
-        command = [WAYBILL, "restore", "--uri", self.cluster.uri, "--from", str(self.archive), "--to-time", moment, *flags]
+        command = [str(WAYBILL), "restore", "--uri", self.cluster.uri, "--from", str(self.archive), "--to-time", moment, *flags]
         say(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip())
         return round(time.monotonic() - began, 1)
 

@@ -13,7 +13,8 @@ import signal
 import sys
 import time
 
-from drills.bugs import SCRIPTS, WAYBILL
+from drills.bugs import SCRIPTS
+from drills.launcher import WAYBILL
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--rounds", type=int, default=6)

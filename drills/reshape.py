@@ -18,7 +18,8 @@ from bson import Int64
 from bson.raw_bson import RawBSONDocument
 
 from drills import staging
-from drills.cluster import Cluster, run, wait_for
+from drills.cluster import Cluster
+from drills.launcher import run, wait_for
 from drills.staging import DATABASE, MainJob, require, say
 
 REMOVED = ["g0", "g4"]

@@ -48,7 +48,7 @@ class Drill:
             def operate(verb: str, subjects: list[str]) -> None:
                 """A new node is beside all the sites until its command has ended."""
                 say(f"{verb} {' '.join(subjects)}")
-                list(pool.map(lambda subject: cluster.operate(verb, subject), subjects))
+                list(pool.map(lambda subject: cluster.run(verb, subject), subjects))
                 distances.close()
                 a, b, c = (site(cluster, groups, number) for number in range(3))
                 for these, those in [(a, b + c), (b, c)]:

@@ -19,8 +19,9 @@ import pymongo
 from bson import Int64
 
 from benchmarks.fleet import host_names
-from drills.cluster import Cluster, Process, wait_for
+from drills.cluster import Cluster, Process
 from drills.fleet import Fleet
+from drills.launcher import wait_for
 
 WRITES_PER_GROUP_S = 1167
 DATABASE = "drill"

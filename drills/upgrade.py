@@ -17,7 +17,8 @@ from bson import MaxKey, MinKey
 from pymongo import AsyncMongoClient
 
 from drills import staging
-from drills.cluster import REPOSITORY, WAYBILL, Cluster, ClusterError, Process, run, wait_for
+from drills.cluster import Cluster, Process
+from drills.launcher import REPOSITORY, WAYBILL, ClusterError, run, wait_for
 from drills.staging import DATABASE, Broken, HeldCommits, MainJob, Transfer, connect, require, say
 
 COMMITS = 30

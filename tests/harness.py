@@ -1,15 +1,10 @@
 """Real clusters for tests, and the few helpers that several test files share."""
 
 import contextlib
-import json
-import os
-import random
 import re
 import signal
-import socket
-import subprocess
+import sys
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
@@ -17,16 +12,20 @@ from bson import Int64
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 
-ROOT = Path(__file__).resolve().parent.parent
-WAYBILL = Path(os.environ.get("WAYBILL", ROOT / "target/release/waybill")).resolve()
-ROUTERS = 2
+# For the programs in this folder that are run without pytest.
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from drills.launcher import REPOSITORY, ROUTERS, WAYBILL, ClusterError, Launcher, free_ports, poll, send
+
+ROOT = REPOSITORY
 
 
-class Cluster:
-    """One `waybill cluster`, driven through its command line."""
+class Cluster(Launcher):
+    """A test's cluster. The test fails if a process dies unexpectedly."""
+
+    command_timeout_s = 120
 
     def __init__(self, directory, port):
-        self.directory = directory
+        super().__init__(WAYBILL, directory)
         self.expects_dead = set()
         self.ports = [port + router for router in range(ROUTERS)]
         self.uri = f"mongodb://{','.join(f'127.0.0.1:{port}' for port in self.ports)}/"
@@ -36,50 +35,46 @@ class Cluster:
     def running(cls, groups, test_commands=True, settings=None):
         with tempfile.TemporaryDirectory(prefix="waybill-test-") as directory, free_ports() as port:
             cluster = cls(Path(directory), port)
-            chosen = {"cache_mib": 64, "test_commands": str(test_commands).lower(), **(settings or {})}
-            flags = [f"--set={key}={value}" for key, value in chosen.items()]
             try:
-                cluster.run(
-                    "up", "--detach", "--groups", groups, "--routers", ROUTERS, "--port", cluster.ports[0], *flags
-                )
+                cluster.launch(port, groups, {"cache_mib": 64, "test_commands": test_commands, **(settings or {})})
                 yield cluster
-                dead = [process["name"] for process in cluster.processes() if process["pid"] is None]
+                dead = [process["name"] for process in cluster.processes(pid=None)]
                 assert set(dead) <= cluster.expects_dead, f"{dead} died:\n{cluster.log_tails()}"
             finally:
-                cluster.run("down")
+                cluster.down()
 
-    def run(self, verb, *arguments):
-        command = [WAYBILL, "cluster", verb, "--dir", self.directory, *arguments]
-        done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=120, check=False)
-        assert done.returncode == 0, f"cluster {verb} failed:\n{done.stdout}{done.stderr}{self.log_tails()}"
-        return done.stdout
+    def run(self, verb, *arguments, **options):
+        try:
+            return super().run(verb, *arguments, **options)
+        except ClusterError as error:
+            error.add_note(self.log_tails())
+            raise
 
     @property
     def name(self):
         return re.search(r'^name = "(.*)"', (self.directory / "cluster.toml").read_text(), re.MULTILINE)[1]
 
     def log_tails(self):
-        logs = sorted(self.directory.glob("*.log")) + sorted(self.directory.glob("logs/*.log"))
-        return "".join(f"\n--- {log.name}\n{log.read_text(errors='replace')[-1000:]}" for log in logs)
+        return "".join(f"\n--- {log.name}\n{log.read_text(errors='replace')[-1000:]}" for log in self.log_files())
 
-    def processes(self):
-        return json.loads(self.run("status", "--json"))["processes"]
+    def process(self, name):
+        return self.processes(name=name)[0]
 
     def primary(self, group):
-        def find():
-            primaries = [p for p in self.processes() if p.get("group") == group and p["state"] == "primary"]
-            return max(primaries, key=lambda process: process["term"], default=None)
-
-        return eventually(find, f"{group} has a primary")["name"]
+        return eventually(lambda: self.find_primary(group), f"{group} has a primary")["name"]
 
     def router(self, number, **options):
         """A client of one router alone."""
         return MongoClient("127.0.0.1", self.ports[number], **options)
 
+    def kill(self, *names):
+        """Sends SIGKILL to each, and does not wait. They must be running."""
+        send([self.process(name)["pid"] for name in names], signal.SIGKILL)
+
     @contextlib.contextmanager
     def killed(self, name):
         """Kills a process with SIGKILL, and on leaving starts it again and waits until it has caught up."""
-        os.kill(self.process(name)["pid"], signal.SIGKILL)
+        self.kill(name)
         try:
             yield
         finally:
@@ -89,38 +84,13 @@ class Cluster:
 
     def restart(self, name):
         """Kills a process and starts it again, without waiting for it to catch up."""
-        os.kill(self.process(name)["pid"], signal.SIGKILL)
+        self.kill(name)
         self.run("start", name)
-
-    def process(self, name):
-        return next(process for process in self.processes() if process["name"] == name)
-
-
-@contextlib.contextmanager
-def free_ports():
-    """The first of some free, consecutive ports, beneath those that the kernel hands out by itself.
-
-    They are reserved under a name, so that tests running side by side do not pick the same ones.
-    """
-    low, high = map(int, os.environ.get("WAYBILL_TEST_PORTS", "20000-26999").split("-"))
-    for port in random.sample(range(low, high, ROUTERS), (high - low) // ROUTERS):
-        with socket.socket(socket.AF_UNIX) as reservation:
-            try:
-                reservation.bind(f"\0waybill-test-{port}")
-                for router in range(ROUTERS):
-                    socket.create_server(("127.0.0.1", port + router)).close()
-            except OSError:
-                continue
-            yield port
-            return
-    raise RuntimeError(f"no free ports between {low} and {high}")
 
 
 def eventually(condition, what, seconds=60):
-    deadline = time.monotonic() + seconds
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"gave up waiting until {what}"
-        time.sleep(0.05)
+    result = poll(condition, seconds, every_s=0.05)
+    assert result, f"gave up waiting until {what}"
     return result
 
 
@@ -147,7 +117,7 @@ def ids_by_group(collection):
     """One `_id` for each group, of a collection that is sharded by it."""
     if not collection.database.client.is_mongos:
         return {f"g{key}": key for key in range(3)}
-    return dict(zip(locate(collection, ({"_id": key} for key in range(200))), range(200)))
+    return dict(zip(locate(collection, ({"_id": key} for key in range(200))), range(200), strict=True))
 
 
 def transaction_id(session):

@@ -17,6 +17,8 @@ from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient
 from tools import awkward_documents, contents, definition, finish, started, wait_for, waybill
 
+from drills import launcher
+
 STAGING = "waybill_unfinished_restore"
 ADMIN_PASSWORD, PASSWORD = "admin-s3cret", "user-s3cret"
 HISTORY_S = 6
@@ -307,12 +309,9 @@ def test_a_backup_outlives_a_drained_group_a_paused_router_and_the_catalogs_prim
             eventually(lambda: client.admin.command("removeShard", "g2") and owns_nothing(client, "g2"), "g2 is drained")
             assert backup.poll() is None, "the backup ended before the group was drained"
             paused = cluster.process("router-0")["pid"]
-            os.kill(paused, signal.SIGSTOP)
-            try:
+            with launcher.paused([paused]):
                 with cluster.killed(cluster.primary("catalog")):
                     assert "Starting again" not in finish(backup)
-            finally:
-                os.kill(paused, signal.SIGCONT)
     waybill("restore", "--uri", target.uri, "--from", tmp_path)
     assert contents(new.shop.things) == before
 

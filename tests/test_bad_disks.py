@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import tempfile
 import urllib.request
@@ -36,12 +35,12 @@ def pallets(own):
 def roles(cluster):
     """The primary, then the backups."""
     primary = cluster.primary("g0")
-    members = [process for process in cluster.processes() if process.get("group") == "g0"]
+    members = cluster.processes(group="g0")
     return sorted(members, key=lambda member: member["name"] != primary)
 
 
 def kill(cluster, member):
-    os.kill(cluster.process(member["name"])["pid"], signal.SIGKILL)
+    cluster.kill(member["name"])
     await_exit(cluster, member)
 
 

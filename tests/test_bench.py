@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import signal
 import subprocess
 
@@ -10,6 +9,8 @@ import pytest
 from bson import Int64
 from harness import WAYBILL, Cluster
 from pymongo import MongoClient
+
+from drills import launcher
 
 
 class Bench:
@@ -219,9 +220,6 @@ def test_work_that_queues_in_the_generator_behind_a_frozen_group_is_reported(cli
         with bench(cluster.uri, client.larkspur, "--rate", 200, "--seconds", 4, *clients) as running:
             running.wait_for("Running")
             pid = cluster.process(cluster.primary("g1"))["pid"]
-            os.kill(pid, signal.SIGSTOP)
-            try:
+            with launcher.paused([pid]):
                 report = running.finish(0)
-            finally:
-                os.kill(pid, signal.SIGCONT)
     assert (report["waited_for_client"] > 0) == bool(clients)

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import warnings
 
-from drills.cluster import REPOSITORY
+from drills.launcher import REPOSITORY
 
 FAULTS = [
     "kill_primary",

@@ -1,7 +1,5 @@
 """One request, however large or faulty, costs its own client an error and nobody else anything."""
 
-import os
-import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -13,6 +11,8 @@ from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient, ReadPreference, UpdateOne
 from pymongo.errors import BulkWriteError, WriteError
 from raw import Connection, new_session
+
+from drills import launcher
 
 pytestmark = pytest.mark.waybill_only
 
@@ -119,7 +119,7 @@ def lone(request):
 
 
 def members(cluster):
-    return [process for process in cluster.processes() if process.get("group") == "g0"]
+    return cluster.processes(group="g0")
 
 
 def dead(cluster):
@@ -222,11 +222,8 @@ def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_
         try:
             for _ in range(2):
                 primary = lone.process(lone.primary("g0"))
-                os.kill(primary["pid"], signal.SIGSTOP)
-                try:
+                with launcher.paused([primary["pid"]]):
                     things.update_one({"_id": 0}, {"$inc": {"elections": 1}})
-                finally:
-                    os.kill(primary["pid"], signal.SIGCONT)
         finally:
             over.set()
         list(scans)

@@ -20,6 +20,8 @@ from pymongo.errors import PyMongoError
 from test_operations import metric
 from traffic import Traffic
 
+from drills import launcher
+
 pytestmark = pytest.mark.waybill_only
 
 WRITES = 50
@@ -37,7 +39,7 @@ def waybill(*arguments):
 
 
 def members(cluster):
-    return [process for process in cluster.processes() if process.get("group") == "g0"]
+    return cluster.processes(group="g0")
 
 
 def roles(cluster):
@@ -47,8 +49,7 @@ def roles(cluster):
 
 
 def kill(cluster, *nodes):
-    for pid in [cluster.process(node["name"])["pid"] for node in nodes]:
-        os.kill(pid, signal.SIGKILL)
+    cluster.kill(*(node["name"] for node in nodes))
     eventually(lambda: not any(cluster.process(node["name"])["pid"] for node in nodes), "they are gone")
 
 
@@ -422,12 +423,9 @@ def test_a_rolling_restart_by_hand_shows_the_application_no_error(own):
 def test_a_backup_that_is_paused_until_its_links_are_cut_costs_no_election_and_catches_up(own):
     """The kernel gives up on a link whose far end has taken nothing for 2.5 s."""
     primary, paused, _ = roles(own)
-    os.kill(paused["pid"], signal.SIGSTOP)
-    try:
+    with launcher.paused([paused["pid"]]):
         load(own, 40)
         eventually(lambda: "timed out" in Path(primary["log_file"]).read_text(), "its link is cut")
         write(own, [1])
-    finally:
-        os.kill(paused["pid"], signal.SIGCONT)
     eventually(lambda: own.process(primary["name"])["lag_entries"] == 0, "it has caught up")
     assert [member["term"] for member in roles(own)] == [primary["term"]] * 3

@@ -29,7 +29,7 @@ def test_a_group_grows_bears_two_losses_and_shrinks():
             assert cluster.run("grow", group).split() == [f"{group}-d", f"{group}-e"]
         eventually(lambda: listed(client) == 5, "the catalog has all five")
         with cluster.killed("catalog-a"), cluster.killed("catalog-b"), cluster.killed("g0-a"):
-            os.kill(cluster.process("g0-b")["pid"], signal.SIGKILL)
+            cluster.kill("g0-b")
             cluster.restart("router-0")
             with cluster.router(0) as restarted:
                 write(restarted)

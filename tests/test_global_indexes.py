@@ -1,8 +1,6 @@
 """Global secondary indexes: the same answers as a plain scan, from few groups, whatever happens to the cluster."""
 
-import os
 import random
-import signal
 import threading
 import time
 
@@ -10,6 +8,8 @@ import pymongo
 import pytest
 from harness import Cluster, eventually, ids, locate, shard
 from pymongo import MongoClient
+
+from drills import launcher
 
 pytestmark = pytest.mark.waybill_only
 
@@ -203,15 +203,10 @@ def test_inserts_go_on_while_a_keeper_has_no_primary(orders, cluster, stopped):
     groups = locate(orders, ({"_id": 1000 + n} for n in range(100)))
     elsewhere = [n for n, group in enumerate(groups) if group not in stopped]
     members = [process["pid"] for process in cluster.processes() if process.get("group") in stopped]
-    try:
-        for pid in members:
-            os.kill(pid, signal.SIGSTOP)
+    with launcher.paused(members):
         with pymongo.timeout(10):
             for n in elsewhere:
                 orders.insert_one(order(1000 + n, f"c{n}"))
-    finally:
-        for pid in members:
-            os.kill(pid, signal.SIGCONT)
     assert [ids(orders.find({"customer": f"c{n}"})) for n in elsewhere] == [[1000 + n] for n in elsewhere]
 
 

@@ -8,7 +8,8 @@ from harness import eventually, fails, free_ports
 from pymongo import MongoClient
 from test_router_threads import filled, metric
 
-from drills.cluster import Cluster, run
+from drills.cluster import Cluster
+from drills.launcher import run
 
 pytestmark = pytest.mark.waybill_only
 
@@ -62,9 +63,9 @@ def test_one_routers_bad_link_moves_no_primary_and_shows_in_the_status(cluster, 
         while time.monotonic() < until:
             for client in clients:
                 write(client)
-        assert "only through a backup: g0" in cluster.operate("status")
+        assert "only through a backup: g0" in cluster.run("status")
         assert cluster.primary("g0").name == primary.name
-    eventually(lambda: "Every group has a primary" in cluster.operate("status"), "the direct link is used again")
+    eventually(lambda: "Every group has a primary" in cluster.run("status"), "the direct link is used again")
 
 
 def test_a_bad_link_moves_no_primary_though_its_router_has_most_of_the_threads():
@@ -140,7 +141,7 @@ def test_a_router_that_cannot_read_the_preferred_zone_does_not_fight_for_the_old
         if why := cluster.firewall.why_unavailable():
             pytest.skip(why)
         cluster.down()
-        cluster.operate("up", "--detach", "--zones")
+        cluster.run("up", "--detach", "--zones")
         lost, well = cluster.routers()
 
         def prefer(letter):

@@ -20,7 +20,7 @@ HOST_UNREACHABLE, ILLEGAL_OPERATION = 6, 20
 
 
 def members(cluster, group):
-    return [process for process in cluster.processes() if process.get("group") == group]
+    return cluster.processes(group=group)
 
 
 def form_again(cluster, group):

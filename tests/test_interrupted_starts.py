@@ -92,7 +92,7 @@ def test_a_first_start_that_fails_keeps_what_was_acknowledged(unmade):
         add_by_hand(cluster, "g0")
         with cluster.router(0) as client:
             client.db.pallets.insert_one({"_id": 1})
-        os.kill(cluster.process("g0-a")["pid"], signal.SIGKILL)
+        cluster.kill("g0-a")
         eventually(lambda: not is_running(cluster, "g0-a"), "it is gone")
         with open(log, "rb"):
             log.unlink()
@@ -116,7 +116,7 @@ def test_add_group_can_be_repeated_after_a_crash_before_the_group_has_formed():
         with held_at(cluster, "g1-c"), launching(cluster, "add-group"):
             eventually(lambda: all((cluster.directory / f"g1-{it}/log").exists() for it in "ab"), "two have started")
         for name in ("g1-a", "g1-b"):
-            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+            cluster.kill(name)
             eventually(lambda name=name: not is_running(cluster, name), "it is gone")
             for file in (cluster.directory / name / "log").iterdir():
                 file.unlink()
@@ -160,7 +160,7 @@ def test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_a
             eventually(lambda: "g0-d" in [process["name"] for process in cluster.processes()], "it is recorded")
         # With no majority, the group can neither accept it nor refuse it.
         for name in ("g0-b", "g0-c"):
-            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+            cluster.kill(name)
         watcher = stack.enter_context(launching(cluster, "replace", "g0-a"))
         eventually(lambda: is_running(cluster, "g0-d"), "it has been started")
         other_command = os.open(cluster.directory, os.O_RDONLY)
@@ -192,13 +192,13 @@ def test_a_refused_newcomer_cannot_be_started_while_it_is_being_deleted():
         # With no majority, the group can neither accept it nor refuse it.
         for name in ("g0-b", "g0-c"):
             cluster.expects_dead.add(name)
-            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+            cluster.kill(name)
         watcher = stack.enter_context(launching(cluster, "replace", "g0-a"))
         data, log = cluster.directory / "g0-d", cluster.directory / "logs/g0-d.log"
         eventually(data.exists, "it has been started")
         log.unlink()
         os.mkfifo(log)
-        os.kill(cluster.process("g0-d")["pid"], signal.SIGKILL)
+        cluster.kill("g0-d")
         try:
             # This opens once the watcher has found the newcomer gone, and is reading why.
             with open(log, "w") as last_words:
@@ -266,7 +266,7 @@ def test_a_launcher_that_dies_before_it_writes_a_pid_file_leaves_no_process(unma
 def test_only_one_of_two_commands_that_start_a_process_at_once_does_so():
     with Cluster.running(groups=1) as cluster:
         data = cluster.directory / "g0-a"
-        os.kill(cluster.process("g0-a")["pid"], signal.SIGKILL)
+        cluster.kill("g0-a")
         eventually(lambda: not is_running(cluster, "g0-a"), "it is gone")
         (cluster.directory / "logs/g0-a.log").unlink()
         with (

@@ -31,7 +31,7 @@ def refusal(*arguments):
 
 
 def members(cluster, group="g0"):
-    return [process for process in cluster.processes() if process.get("group") == group]
+    return cluster.processes(group=group)
 
 
 def wait_until_healthy(cluster):

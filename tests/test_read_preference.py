@@ -1,12 +1,11 @@
 """Long reads run on backups if their read preference allows it, and give the same answers there."""
 
-import os
-import signal
-
 import pytest
 from harness import Cluster, eventually, shard
 from pymongo import ReadPreference
 from test_operations import metric
+
+from drills import launcher
 
 PARCELS = 20_000
 
@@ -53,10 +52,7 @@ def test_a_cursor_keeps_its_time_when_a_backup_falls_silent(cluster, parcels):
     seen = [next(cursor) for _ in range(PARCELS // 4)]
     parcels.update_many({"_id": {"$gte": PARCELS - 100}}, {"$inc": {"kg": 1}})
     backup = [it for it in cluster.processes() if it.get("group") == "g0" and it["state"] == "backup"][-1]
-    os.kill(backup["pid"], signal.SIGSTOP)
-    try:
+    with launcher.paused([backup["pid"]]):
         seen += cursor
-    finally:
-        os.kill(backup["pid"], signal.SIGCONT)
     assert [parcel["_id"] for parcel in seen] == list(range(PARCELS))
     assert sum(parcel["kg"] for parcel in seen) == start

@@ -1,6 +1,5 @@
 """A primary calls its workers in, and lets them go, in the middle of its clients' requests."""
 
-import os
 import signal
 import time
 
@@ -9,6 +8,8 @@ from pymongo import MongoClient
 from test_bench import bench
 from test_operations import metric
 from traffic import Traffic
+
+from drills import launcher
 
 ALWAYS = {"workers_from_percent": 0, "worker_threads": 2}
 
@@ -94,11 +95,8 @@ def test_the_main_job_audits_clean_when_primaries_with_workers_are_killed_and_pa
             with cluster.killed(cluster.primary("g0")):
                 eventually(lambda: drafted(cluster) > 0, "the successor's workers draft edits")
             paused = cluster.process(cluster.primary("g0"))
-            os.kill(paused["pid"], signal.SIGSTOP)
-            try:
+            with launcher.paused([paused["pid"]]):
                 eventually(lambda: cluster.primary("g0") != paused["name"], "another member leads")
-            finally:
-                os.kill(paused["pid"], signal.SIGCONT)
             eventually(lambda: drafted(cluster) > 0, "its workers draft edits")
             running.process.send_signal(signal.SIGINT)
             report = running.finish(0)

@@ -4,9 +4,7 @@ import contextlib
 import datetime
 import glob
 import os
-import signal
 import subprocess
-import time
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +12,8 @@ import pytest
 from harness import WAYBILL, Cluster, eventually, ids
 from pymongo import UpdateOne
 from pymongo.errors import PyMongoError
+
+from drills import launcher
 
 pytestmark = pytest.mark.waybill_only
 
@@ -27,16 +27,12 @@ def own():
         yield running
 
 
-def kill(cluster, name):
-    os.kill(cluster.process(name)["pid"], signal.SIGKILL)
-
-
 def await_return(cluster, name):
     eventually(lambda: cluster.process(name)["state"] in ("primary", "backup", "up"), f"{name} is back")
 
 
 def restart_with_clock(cluster, name, offset):
-    kill(cluster, name)
+    cluster.kill(name)
     start_with_clock(cluster, name, offset)
 
 
@@ -52,10 +48,10 @@ def elect(cluster, group, name):
     """It is made the only running member that has the last write."""
     while (primary := cluster.primary(group)) != name:
         (third,) = {f"{group}-{letter}" for letter in "abc"} - {name, primary}
-        kill(cluster, third)
+        cluster.kill(third)
         with cluster.router(0) as client:
             client.db[f"made{os.urandom(4).hex()}"].insert_one({})
-        kill(cluster, primary)
+        cluster.kill(primary)
         cluster.run("start", third)
         await_return(cluster, third)
         cluster.run("start", primary)
@@ -105,7 +101,7 @@ def test_nor_does_a_slow_router_while_the_backups_beside_it_are_the_only_ones(ow
     for name in slow:
         restart_with_clock(own, name, "-2h")
     for name in absent:
-        kill(own, name)
+        own.kill(name)
     time.sleep(3)
     restart_with_clock(own, "router-0", "-2h")
     with own.router(0, tz_aware=True) as client:
@@ -127,20 +123,15 @@ def test_nor_does_a_slow_router_that_has_yet_to_hear_from_a_primary(own):
         lambda leases: leases.aggregate([{"$limit": 1}, {"$set": {"_id": "new", "at": "$$NOW"}}, {"$merge": "leases"}]),
     ]
     nodes = [process["pid"] for process in own.processes() if not process["name"].startswith("router")]
-    kill(own, "router-0")
+    own.kill("router-0")
     eventually(lambda: own.process("router-0")["pid"] is None, "the router is gone")
     began = datetime.datetime.now(datetime.timezone.utc)
     with ThreadPoolExecutor(4) as threads, own.router(0, tz_aware=True, heartbeatFrequencyMS=500) as client:
-        try:
-            for pid in nodes:
-                os.kill(pid, signal.SIGSTOP)
+        with launcher.paused(nodes):
             pending = [threads.submit(start_with_clock, own, "router-0", "-2h")]
             pending += [threads.submit(until_answered, write, client.db.leases) for write in writes]
             # Long enough for them to arrive, as a rule. If they do not, nothing is shown.
             time.sleep(1.2)
-        finally:
-            for pid in nodes:
-                os.kill(pid, signal.SIGCONT)
         for each in pending:
             each.result()
         ages = {lease["_id"]: began - lease["at"] for lease in client.db.leases.find()}
@@ -176,7 +167,7 @@ def test_a_frozen_machine_stamps_nothing_early_as_it_thaws(own, tmp_path):
     lag.write_text("-0s\n")
     machine = ["router-0", "g0-a", "catalog-a"]
     for name in machine:
-        kill(own, name)
+        own.kill(name)
         start_with_clock(own, name, None, FAKETIME_TIMESTAMP_FILE=str(lag), FAKETIME_NO_CACHE="1", FAKETIME_DONT_FAKE_MONOTONIC="0")
     for group in ("g0", "catalog"):
         elect(own, group, f"{group}-a")
@@ -194,17 +185,12 @@ def test_a_frozen_machine_stamps_nothing_early_as_it_thaws(own, tmp_path):
         client.db.leases.insert_many([{"_id": number} for number in range(len(writes))])
         with own.killed("g0-c"), own.killed("catalog-c"):
             until_answered(writes[0], client.db.leases)
-            try:
-                for pid in pids:
-                    os.kill(pid, signal.SIGSTOP)
+            with launcher.paused(pids):
                 time.sleep(frozen_s)
                 lag.write_text(f"-{frozen_s}s\n")
                 sent = datetime.datetime.now(datetime.timezone.utc)
                 pending = [threads.submit(until_answered, write, client.db.leases) for write in writes]
                 time.sleep(0.1)
-            finally:
-                for pid in pids:
-                    os.kill(pid, signal.SIGCONT)
             for each in pending:
                 each.result()
         early = {lease["_id"]: sent - lease["at"] for lease in client.db.leases.find()}
@@ -215,7 +201,7 @@ def test_a_backup_whose_clock_is_set_ahead_dates_nothing_though_the_other_is_dow
     lead = tmp_path / "lead"
     lead.write_text("+0d\n")
     fast, absent = sorted({f"g0-{letter}" for letter in "abc"} - {own.primary("g0")})
-    kill(own, fast)
+    own.kill(fast)
     start_with_clock(own, fast, None, FAKETIME_TIMESTAMP_FILE=str(lead), FAKETIME_NO_CACHE="1")
     with own.router(0, tz_aware=True) as client, own.killed(absent):
         leases = client.db.leases

@@ -9,7 +9,7 @@ import pymongo
 from pymongo.database import Database
 from pymongo.errors import PyMongoError
 
-from drills.cluster import ClusterError, wait_for
+from drills.launcher import ClusterError, wait_for
 
 from . import schema
 from .connections import Connections

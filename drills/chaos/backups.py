@@ -16,7 +16,8 @@ from pathlib import Path
 
 import bson
 
-from drills.cluster import Cluster, ClusterError, run
+from drills.cluster import Cluster
+from drills.launcher import ClusterError, run
 
 from . import schema
 from .record import OK, Operation, Record

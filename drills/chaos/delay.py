@@ -16,7 +16,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from drills.cluster import ClusterError, Firewall, Process, between, run
+from drills.cluster import Firewall, Process, between
+from drills.launcher import ClusterError, run
 
 # From <linux/if_tun.h>.
 TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x400454CA, 0x0002, 0x1000

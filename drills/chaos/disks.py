@@ -13,7 +13,8 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
-from drills.cluster import Cluster, ClusterError, Process, run
+from drills.cluster import Cluster, Process
+from drills.launcher import ClusterError, run
 
 DISK_BYTES = 4 << 30
 # From <linux/fs.h> and <linux/ext4.h>.

@@ -8,7 +8,8 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from drills.cluster import Cluster, ClusterError, wait_for
+from drills.cluster import Cluster
+from drills.launcher import ClusterError, wait_for
 
 from . import audit, backups, delay, errands, faults, global_indexes, load, pipelines, probes, schedule, schema
 from .connections import Connections

@@ -9,7 +9,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from drills.cluster import Process, unhealthy, wait_for
+from drills.cluster import Process, unhealthy
+from drills.launcher import wait_for
 
 from . import delay
 from .scene import LIBFAKETIME, RECOVERY_LIMIT_S, Scene

@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from drills.cluster import Process, wait_for
+from drills.cluster import Process
+from drills.launcher import wait_for
 
 from . import delay
 from .faults import DELAY, FIREWALL, GROUP, GROUP_AND_ROUTER, MOUNTS, Kind

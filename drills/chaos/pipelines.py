@@ -8,7 +8,7 @@ import pymongo
 from pymongo.database import Database
 from pymongo.errors import PyMongoError
 
-from drills.cluster import wait_for
+from drills.launcher import wait_for
 
 from . import schema
 from .audit import PATIENCE_S

@@ -7,7 +7,8 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from drills.cluster import Cluster, Process, unhealthy, wait_for
+from drills.cluster import Cluster, Process, unhealthy
+from drills.launcher import wait_for
 
 from .disks import Disks
 from .record import Fault, Record

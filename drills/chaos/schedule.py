@@ -9,7 +9,8 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from drills.cluster import Cluster, ClusterError, unhealthy, wait_for
+from drills.cluster import Cluster, unhealthy
+from drills.launcher import ClusterError, wait_for
 
 from .disks import Disks
 from .faults import CLUSTER, GROUP, GROUP_AND_ROUTER, ROUTER, Kind

@@ -6,9 +6,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from drills.bugs import ROOT, WAYBILL
+from drills.launcher import REPOSITORY, WAYBILL
 
-CHECKER = ROOT / "target/promises"
+CHECKER = REPOSITORY / "target/promises"
 
 subprocess.run(["go", "build", "-o", CHECKER, "."], cwd=Path(__file__).parent, check=True)
 directory = tempfile.mkdtemp(prefix="waybill-promises-")

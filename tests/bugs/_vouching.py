@@ -2,8 +2,8 @@
 import contextlib
 import os
 import shutil
-import subprocess
 
+from _cluster import ClusterError
 from _members import await_caught_up, kill, latest, require
 
 
@@ -34,7 +34,7 @@ class CatalogImages:
 
     def is_vouched(self, node):
         """It refuses while it is starting."""
-        with contextlib.suppress(subprocess.CalledProcessError):
+        with contextlib.suppress(ClusterError):
             self.cluster.cli("vouch", node["name"], "--accept-data-loss")
             return True
         return latest(self.cluster, node)["state"] in ("primary", "backup")

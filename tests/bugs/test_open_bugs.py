@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from drills.bugs import PORTS_EACH, ROOT, SCRIPTS, SECONDS_EACH, Bug, Verdict
+from drills.bugs import PORTS_EACH, SCRIPTS, SECONDS_EACH, Bug, Verdict
+from drills.launcher import REPOSITORY
 
 FIRST_PORT = 27100
 MEMORY_GIB = 24
@@ -40,5 +41,5 @@ def test_every_script_is_listed():
 
 
 def test_the_known_issues_name_the_open_bugs_and_no_others():
-    named = re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (ROOT / "docs/known-issues.md").read_text())
+    named = re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (REPOSITORY / "docs/known-issues.md").read_text())
     assert sorted(named) == sorted(bug.name for bug in Bug.all() if bug.is_open)

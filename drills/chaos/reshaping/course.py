@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pymongo
 from pymongo.errors import PyMongoError
 
-from drills.cluster import Cluster, ClusterError
+from drills.cluster import Cluster
+from drills.launcher import ClusterError
 
 from .. import probes, schedule, schema
 from ..checks.reshaping import AFTERMATH_S
@@ -76,7 +77,7 @@ class Course:
                 members, self._leaving = self.cluster.members(group), None
                 # A cursor that began before the last move still reads there.
                 time.sleep(1)
-                self.cluster.operate("remove-group", group)
+                self.cluster.run("remove-group", group)
                 for member in members:
                     self.disks.discard(member)
                 self.record.removals.append([time.monotonic(), group])

@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pymongo
 from pymongo.errors import PyMongoError
 
-from drills.cluster import ClusterError, Process, unhealthy, wait_for
+from drills.cluster import Process, unhealthy
+from drills.launcher import ClusterError, wait_for
 
 from ..faults import CLUSTER, GROUP, MOUNTS, ROUTER, Kind
 from ..scene import RECOVERY_LIMIT_S, Scene
@@ -128,17 +129,17 @@ def interrupt_replacement(scene: Scene) -> None:
 
 @fault(GROUP, gentle=True)
 def restart_group_in_turn(scene: Scene) -> None:
-    scene.cluster.operate("restart", *(member.name for member in scene.cluster.members(scene.group)))
+    scene.cluster.run("restart", *(member.name for member in scene.cluster.members(scene.group)))
 
 
 @fault(ROUTER, gentle=True)
 def drain_and_restart_router(scene: Scene) -> None:
-    scene.cluster.operate("restart", scene.router_name)
+    scene.cluster.run("restart", scene.router_name)
 
 
 @fault(CLUSTER, gentle=True)
 def restart_everything_in_turn(scene: Scene) -> None:
-    scene.cluster.operate("restart")
+    scene.cluster.run("restart")
 
 
 @fault(ROUTER)
@@ -194,7 +195,7 @@ def _until_done(scene: Scene, *command: str) -> str:
     while True:
         scene.note(" ".join(command))
         try:
-            return scene.cluster.operate(*command).strip()
+            return scene.cluster.run(*command).strip()
         except ClusterError as error:
             scene.note(str(error)[-300:])
             if time.monotonic() > deadline:
