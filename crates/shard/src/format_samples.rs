@@ -35,6 +35,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("lingering collection's key", keys::lingering(collection)),
         ("names of a session", encode(&NameFilter::of(session, NameHash::of("freight.stock")))),
         ("outbound range's key", keys::outbound(collection, MoveId(6))),
+        ("pre-commit date's key", keys::precommit_date(time)),
         ("prepare record's key", keys::prepared(time)),
         ("receipts' key", keys::receipts(session, 6)),
         ("session's key", keys::session(session)),

@@ -97,6 +97,30 @@ fn an_inherited_decision_holds_back_later_events_and_comes_whole() {
 }
 
 #[test]
+fn a_commit_whose_time_is_ahead_is_dated_before_its_reply_however_late_its_decision() {
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.set_clock_ahead(G2, Duration::from_secs(60));
+    cluster.add_one(2);
+    let token = cluster.write_in(1, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+    cluster.lose(|_, request| match request {
+        Request::Commit(CommitRequest::Decide(_)) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.commit(1, id(1), Some(token)).unwrap();
+    cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 9, "site": 0 })).await).unwrap();
+    cluster.pass(500);
+    cluster.elect(G1);
+    cluster.heal();
+    cluster.pass_until(Cluster::is_quiet);
+    let events = cluster.events_after(2, &opening).unwrap();
+    assert_eq!(summary(&events), ["update stock 2", "update stock 0", "update stock 1", "insert stock 9"]);
+    let dates = Vec::from_iter(events[1..].iter().map(|event| trusted(event).get_datetime("wallTime").unwrap()));
+    assert_eq!(dates.iter().max(), dates.last());
+    assert_eq!([G0, G1].map(|group| cluster.rows(group, Table::Records, b"q")), [0, 0]);
+}
+
+#[test]
 fn a_stream_resumes_inside_a_large_commit_on_another_router_after_elections() {
     let mut cluster = Cluster::with_sites();
     let opening = cluster.open_stream();

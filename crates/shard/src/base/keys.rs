@@ -36,6 +36,7 @@
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            q, prepare time                          how far its commit has got, if that takes several slices
 //!            q, prepare time, 0                       its pre-commit, while it is prepared
+//!            q, prepare time, 1                       the date of that, if changes are recorded and its time was ahead
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -328,6 +329,10 @@ pub(crate) fn staged(prepare_time: Timestamp) -> Vec<u8> {
 
 pub(crate) fn precommitted(prepare_time: Timestamp) -> Vec<u8> {
     [staged(prepare_time).as_slice(), &[0]].concat()
+}
+
+pub(crate) fn precommit_date(prepare_time: Timestamp) -> Vec<u8> {
+    [staged(prepare_time).as_slice(), &[1]].concat()
 }
 
 pub(crate) fn session(session: SessionId) -> Vec<u8> {

@@ -68,7 +68,7 @@ pub(super) fn serve_commit(
             )
         }
         CommitRequest::Precommit(request::Precommit { id, attempt, lost, precommit_record, time }) => {
-            txns.precommit(env, log, *attempt, lost, *precommit_record);
+            txns.precommit(env, log, data, *attempt, lost, *precommit_record);
             log.foretell(*time);
             // A successor starts from the ceiling.
             log.cover(env, *time);

@@ -149,7 +149,11 @@ impl Transactions {
     ) -> Result<()> {
         let spent_max = env.spent() + env.config().rows_per_turn as usize;
         let (mut passed_over, mut stopped_at) = (Vec::new(), None);
-        let author = self.prepared.get(attempt).map(|prepared| Author { id: prepared.participant_list.id, attempt });
+        let author = self.prepared.get(attempt).map(|prepared| Author {
+            id: prepared.participant_list.id,
+            attempt,
+            date: prepared.precommit_date,
+        });
         while stopped_at.is_none()
             && let Some(write) = self.prepared.take_write(attempt)
         {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use waybill_protocol::{Attempt, ParticipantList, Rule, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, ParticipantList, PrecommitRecord, Rule, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{damaged, decode_row};
@@ -149,10 +149,14 @@ impl Transactions {
                 let view = log.view(store);
                 let staged = Staged::load(view, prepared_at)?;
                 let precommit_record = view.record(&keys::precommitted(prepared_at))?.unwrap_or_default();
+                let precommit_date = match precommit_record {
+                    PrecommitRecord::At(_) => view.record(&keys::precommit_date(prepared_at))?,
+                    PrecommitRecord::Absent | PrecommitRecord::Untimed => None,
+                };
                 self.list_holdings(
                     env,
                     data,
-                    PreparedTransaction { staged, precommit_record, ..prepared },
+                    PreparedTransaction { staged, precommit_record, precommit_date, ..prepared },
                     prepare,
                     holdings,
                 );

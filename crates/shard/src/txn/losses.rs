@@ -99,6 +99,7 @@ impl Transactions {
         &mut self,
         env: &Env,
         log: &mut Log,
+        data: &Data,
         attempt: Attempt,
         lost: &BTreeSet<GroupId>,
         precommit_record: PrecommitRecord,
@@ -106,6 +107,9 @@ impl Transactions {
         if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
             if let Some(held_since) = self.prepared.precommit(log, attempt, precommit_record) {
                 self.patience.note_voting_time(env.now().instant - held_since, env.now().instant);
+                if data.changes().is_recording() {
+                    self.prepared.date_precommit(log, attempt, env.date());
+                }
             }
             for lock in self.prepared.get(attempt).into_iter().flat_map(|prepared| &prepared.locks) {
                 self.locks.wake_followers(lock);

@@ -60,6 +60,8 @@ pub(crate) struct PreparedTransaction {
     pub(crate) pinned_keys: Option<Box<PinnedKeys>>,
     pub(crate) staged: Option<Staged>,
     pub(crate) precommit_record: PrecommitRecord,
+    /// See `date_precommit`.
+    pub(crate) precommit_date: Option<Timestamp>,
     /// As in `Prepare`.
     pub(crate) is_contended: bool,
     pub(crate) locks: Vec<LockKey>,
@@ -101,6 +103,7 @@ impl PreparedTransaction {
             pinned_keys: None,
             staged: None,
             precommit_record: PrecommitRecord::Absent,
+            precommit_date: None,
             is_contended: false,
             locks: Vec::new(),
             receipt: None,
@@ -343,6 +346,15 @@ impl PreparedTransactions {
         Some(prepared.held_since)
     }
 
+    /// A restore to a given second must include all that was acknowledged before it. A commit time that is ahead of the date
+    /// cannot show that, and the decision may come long afterwards. The pre-commit comes between the commit and its reply.
+    pub(super) fn date_precommit(&mut self, log: &mut Log, attempt: Attempt, date: Timestamp) {
+        let prepared = self.held(attempt);
+        if matches!(prepared.precommit_record, PrecommitRecord::At(time) if time > date) {
+            log.append_record(&keys::precommit_date(prepared.prepared_at), prepared.precommit_date.get_or_insert(date));
+        }
+    }
+
     /// Ends one slice of a commit, unless it has nothing left to write. Returns whether it did.
     pub(crate) fn pause(&mut self, log: &mut Log, attempt: Attempt, time: Timestamp, last: DocumentKey) -> bool {
         let prepared = self.held(attempt);
@@ -397,6 +409,9 @@ impl PreparedTransactions {
         }
         if std::mem::take(&mut prepared.precommit_record) != PrecommitRecord::Absent {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
+        }
+        if prepared.precommit_date.take().is_some() {
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::precommit_date(prepared.prepared_at) });
         }
         self.prepared -= 1;
         self.recovery_cost.remove(prepared.rows);

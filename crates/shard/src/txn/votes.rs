@@ -70,7 +70,7 @@ impl Transactions {
         if !is_prepared {
             let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
             edits.into_iter().for_each(|edit| {
-                data.record_change(env, log, &edit, time, Some(Author { id, attempt }));
+                data.record_change(env, log, &edit, time, Some(Author { id, attempt, date: None }));
                 commit::stage_committed(env, log, data, observer, edit, time, Secrecy::UntilCommitted)
             });
             self.end_committed(

@@ -11,6 +11,8 @@ use super::stream::time_of;
 use crate::threads::share;
 
 const SEGMENTS_READ_AHEAD: usize = 256;
+/// An election puts the cluster's time up to half a second ahead, too briefly for a segment to show it.
+const ELECTIONS_LEAD_MS: i64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(in crate::backup) enum Moment {
@@ -65,12 +67,12 @@ impl Moment {
         let read = |numbers| share(numbers, jobs, |_| Ok(()), |(), &number, _| Ok(archive.segment(number)));
         let mut later =
             numbers.chunks(SEGMENTS_READ_AHEAD).flat_map(|it| read(it).unwrap_or_else(|error| vec![Err(error)]));
-        let (mut time, mut newest, mut segments) = (first.time, first, Vec::new());
-        while time == newest.time && !self.is_reached_by(&newest) {
+        let (mut cut, mut newest, mut segments) = (Cut::default(), first, Vec::new());
+        while !cut.is_final() && !self.is_reached_by(&newest) {
             match later.next().transpose()? {
                 Some(next) if next.unbroken_from == newest.unbroken_from => {
                     ensure!(newest.time < next.time, "segment {} is earlier than the one before it", next.number);
-                    time = self.last_time_in(archive, &next)?;
+                    self.note_events(archive, &newest, &next, &mut cut)?;
                     segments.push(std::mem::replace(&mut newest, next));
                 }
                 _ if !matches!(self, Self::Latest) => return Ok(None),
@@ -83,11 +85,13 @@ impl Moment {
                 None => break,
             }
         }
-        let unix_ms = match self {
-            Self::Wall { unix_ms } => unix_ms,
-            _ => newest.before_unix_ms,
+        let (time, unix_ms) = match self {
+            Self::Latest => (newest.time, newest.before_unix_ms),
+            Self::Wall { unix_ms } => (cut.last_time().unwrap_or(newest.time), unix_ms),
+            Self::Cluster(time) => (time, newest.before_unix_ms),
         };
         segments.push(newest);
+        segments.truncate(segments.partition_point(|segment| segment.time < time) + 1);
         Ok(Some(RestorePoint { time, date: DateTime::from_millis(unix_ms), segments }))
     }
 
@@ -109,54 +113,82 @@ impl Moment {
         }
     }
 
-    fn last_time_in(self, archive: &Archive, segment: &Segment) -> Result<Timestamp> {
-        let unix_ms = match self {
-            Self::Wall { unix_ms } if i64::from(segment.time.time) * 1000 >= unix_ms && !self.includes(segment) => {
-                unix_ms
-            }
-            Self::Cluster(time) => return Ok(time.min(segment.time)),
-            _ => return Ok(segment.time),
-        };
-        let mut cut = Cut::new(unix_ms, segment.time);
+    fn note_events(self, archive: &Archive, previous: &Segment, segment: &Segment, cut: &mut Cut) -> Result<()> {
+        let Self::Wall { unix_ms } = self else { return Ok(()) };
+        if to_ms(segment.time) < unix_ms || self.includes(segment) {
+            cut.note(segment.time, Side::Early);
+            return Ok(());
+        }
+        let lead_of = |segment: &Segment| (to_ms(segment.time) - segment.before_unix_ms).max(0);
+        let second = Second { unix_ms, lead_ms: lead_of(previous).max(lead_of(segment)) + ELECTIONS_LEAD_MS };
         each_in(archive, &segment.events, |event| {
-            cut.note(time_of(event)?, event.get_datetime("wallTime")?.timestamp_millis());
+            let time = time_of(event)?;
+            cut.note(time, second.side_of(time, event.get_datetime("wallTime")?.timestamp_millis()));
             Ok(())
-        })?;
-        Ok(cut.last_time())
+        })
     }
 }
 
-/// Finds where a second began among one segment's events, which come in any order.
-///
-/// Each of an event's times can only be late: the cluster's after a loss, and `wallTime` if its decision was slow to arrive.
-struct Cut {
+/// The start of the second that is to be restored.
+#[derive(Clone, Copy)]
+struct Second {
     unix_ms: i64,
-    limit: Timestamp,
+    /// How far ahead of the date the cluster's time may have been then.
+    lead_ms: i64,
+}
+
+enum Side {
+    Early,
+    /// Late, unless an early event follows it.
+    Doubtful,
+    Late,
+}
+
+impl Second {
+    /// Each of an event's times can only be late: the cluster's by its lead, and `wallTime` if the commit was slow to end.
+    fn side_of(self, time: Timestamp, wall_ms: i64) -> Side {
+        if wall_ms.min(to_ms(time)) < self.unix_ms {
+            Side::Early
+        } else if to_ms(time) < self.unix_ms + self.lead_ms || to_ms(time) > wall_ms {
+            Side::Doubtful
+        } else {
+            Side::Late
+        }
+    }
+}
+
+/// Finds where a second began among events, which come in any order within a segment.
+#[derive(Default)]
+struct Cut {
     last_early: Option<Timestamp>,
-    /// Only their `wallTime` says that these are late. They are not, if an early one follows them.
     doubtful: Vec<Timestamp>,
+    first_late: Option<Timestamp>,
 }
 
 impl Cut {
-    fn new(unix_ms: i64, limit: Timestamp) -> Self {
-        Self { unix_ms, limit, last_early: None, doubtful: Vec::new() }
-    }
-
-    fn note(&mut self, time: Timestamp, wall_ms: i64) {
-        let cluster_ms = i64::from(time.time) * 1000;
-        if wall_ms.min(cluster_ms) < self.unix_ms {
-            self.last_early = self.last_early.max(Some(time));
-        } else if cluster_ms > wall_ms {
-            self.doubtful.push(time);
-        } else {
-            self.limit = self.limit.min(just_before(time));
+    fn note(&mut self, time: Timestamp, side: Side) {
+        match side {
+            Side::Early => self.last_early = self.last_early.max(Some(time)),
+            Side::Doubtful => self.doubtful.push(time),
+            Side::Late => self.first_late = Some(self.first_late.map_or(time, |it| it.min(time))),
         }
     }
 
-    fn last_time(self) -> Timestamp {
-        let late = self.doubtful.into_iter().filter(|&time| Some(time) > self.last_early);
-        late.map(just_before).fold(self.limit, Timestamp::min)
+    /// No later segment can move it.
+    fn is_final(&self) -> bool {
+        self.first_late.is_some()
     }
+
+    /// Absent if no event is to be left out.
+    fn last_time(self) -> Option<Timestamp> {
+        let late = self.doubtful.into_iter().filter(|&time| Some(time) > self.last_early);
+        late.chain(self.first_late).min().map(just_before)
+    }
+}
+
+/// A cluster time's increment counts nanoseconds.
+fn to_ms(time: Timestamp) -> i64 {
+    i64::from(time.time) * 1000 + i64::from(time.increment / 1_000_000).min(999)
 }
 
 fn just_before(Timestamp { time, increment }: Timestamp) -> Timestamp {
@@ -167,16 +199,30 @@ fn just_before(Timestamp { time, increment }: Timestamp) -> Timestamp {
 mod tests {
     use super::*;
 
-    /// Each event is its cluster time and its `wallTime`, in seconds. The cut is at 100.
     fn last_second(events: &[(u32, i64)]) -> u32 {
-        let mut cut = Cut::new(100_000, Timestamp { time: 9999, increment: 0 });
-        events.iter().for_each(|&(time, wall)| cut.note(Timestamp { time, increment: 0 }, wall * 1000));
-        cut.last_time().time
+        last_second_with_lead(0, events)
+    }
+
+    /// Each event is its cluster time and its `wallTime`, in seconds. The cut is at 100.
+    fn last_second_with_lead(lead_s: i64, events: &[(u32, i64)]) -> u32 {
+        let (mut cut, second) =
+            (Cut::default(), Second { unix_ms: 100_000, lead_ms: lead_s * 1000 + ELECTIONS_LEAD_MS });
+        for &(time, wall) in events {
+            let time = Timestamp { time, increment: 0 };
+            cut.note(time, second.side_of(time, wall * 1000));
+        }
+        cut.last_time().unwrap().time
     }
 
     #[test]
     fn after_a_loss_a_slow_decision_does_not_cut_off_the_writes_that_followed_it() {
         assert_eq!(last_second(&[(3701, 101), (3690, 103), (3695, 95)]), 3700);
+    }
+
+    #[test]
+    fn nor_does_it_once_the_lead_is_less_than_its_delay() {
+        assert_eq!(last_second_with_lead(4, &[(102, 110), (103, 99), (105, 101)]), 104);
+        assert_eq!(last_second(&[(100, 103), (100, 99), (102, 102)]), 101);
     }
 
     #[test]

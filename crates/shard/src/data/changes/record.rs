@@ -22,6 +22,8 @@ use crate::log::Log;
 pub(crate) struct Author {
     pub(crate) id: TransactionId,
     pub(crate) attempt: Attempt,
+    /// For its rows, in place of the present one.
+    pub(crate) date: Option<Timestamp>,
 }
 
 /// What a row needs of a definition that the group no longer has.
@@ -70,7 +72,7 @@ impl Data {
         author: Option<Author>,
     ) {
         if self.changes.is_recording() {
-            self.put_change(env, log, edit, time, author.map(|it| it.id), author.map(|it| it.attempt));
+            self.put_change(env, log, edit, time, author.map(|it| it.id), author);
         }
     }
 
@@ -96,8 +98,10 @@ impl Data {
         edit: &FinishedEdit,
         time: Timestamp,
         transaction: Option<TransactionId>,
-        attempt: Option<Attempt>,
+        author: Option<Author>,
     ) {
+        let (attempt, date) =
+            (author.map(|it| it.attempt), author.and_then(|it| it.date).unwrap_or_else(|| env.date()));
         let (key, collection) = (&edit.stored.key, edit.stored.key.collection());
         let (live, departed) = (self.collections.live(collection), self.changes.departed.get(&collection));
         let was_orphan = match live {
@@ -118,7 +122,7 @@ impl Data {
             let record = ChangeRecord {
                 namespace,
                 collection,
-                date: env.date(),
+                date,
                 transaction,
                 kind,
                 document_key: document_key.as_bytes(),
