@@ -57,7 +57,9 @@ impl Ddl {
             }
             self.admit_new_name(to).await?;
             let (drain, waited) = (self.drain_of(source).await?, self.now().instant - began);
-            let must_wait = drain.is_some_and(|(_, earlier_renames)| waited < time_for_drain(earlier_renames));
+            // A tool renames a collection only once, and applications are kept from its names until it has.
+            let must_wait =
+                !self.is_tool() && drain.is_some_and(|(_, earlier_renames)| waited < time_for_drain(earlier_renames));
             // One that waits may yet be refused, so it aborts no transaction that is making its target.
             let if_provisional = if must_wait { IfProvisional::Ask } else { IfProvisional::Evict };
             let target = self.load_or_vacancy(to, if_provisional).await?;

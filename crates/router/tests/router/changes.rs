@@ -215,6 +215,24 @@ fn drain_with_moves_stuck(cluster: &mut Cluster, group: &'static str) {
 }
 
 #[test]
+fn a_restores_rename_is_not_held_up_by_a_drain() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    drain_with_moves_stuck(&mut cluster, "g1");
+    for (from, to) in [(A, B), (B, A)].into_iter().cycle().take(12) {
+        let rename = async move |it: &mut Operation| {
+            it.require_permit(Permit { database: "freight".into(), number: 0 });
+            it.rename_collection(from, to, false).await
+        };
+        on(&mut cluster, 2, rename).unwrap();
+    }
+    cluster.heal();
+    remove(&mut cluster, "g1");
+    assert_eq!(contents(&mut cluster), holding([(A, 1)]));
+}
+
+#[test]
 fn a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_starts_afresh() {
     let mut cluster = Cluster::with_balancer(3, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
