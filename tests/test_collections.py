@@ -301,6 +301,17 @@ def test_a_clustered_index_keeps_its_name(db, options):
     assert list(orders.find(hint="by id")) == [{"_id": 1}, {"_id": 2}]
 
 
+@pytest.mark.parametrize("options", [{}, {"collation": {"locale": "en", "strength": 2}}])
+def test_a_clustered_index_can_be_asked_for_as_it_is_listed(db, options):
+    orders = db.create_collection("orders", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "by id"}, **options)
+    listed = list(orders.list_indexes())
+    db.command("createIndexes", "orders", indexes=listed)
+    assert list(orders.list_indexes()) == listed
+    db.create_collection("plain", **options)
+    with fails(6243700):
+        db.command("createIndexes", "plain", indexes=listed)
+
+
 @pytest.mark.waybill_only
 def test_no_other_index_takes_the_clustered_indexs_name(db):
     orders = db.create_collection("orders", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "main"})

@@ -84,9 +84,19 @@ impl CollectionEntry {
         for spec in wanted {
             let spec = &spec.inheriting(default);
             spec.check_kind()?;
-            if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
+            let is_on_id = same_pattern(spec.pattern(), IndexSpec::primary().pattern());
+            let clustered_name = self.clustered_index().and_then(|index| index.get_str("name").ok());
+            if spec.is_clustered() && !(is_on_id && clustered_name.is_some()) {
+                let message = "The option 'clustered' is only for the index that a collection was created with";
+                return Err(Error::new(Code(6243700), message));
+            }
+            if is_on_id {
                 // Passing over it would promise more than `_id` gives under another shard key.
-                if spec.is_unique() || spec.is_sparse() || spec.is_hidden() || spec.partial_filter().is_some() {
+                if spec.is_unique() && !spec.is_clustered()
+                    || spec.is_sparse()
+                    || spec.is_hidden()
+                    || spec.partial_filter().is_some()
+                {
                     let message = "The _id index takes no options: 'unique' and others are not valid for it";
                     return Err(Error::new(Code::InvalidIndexSpecificationOption, message));
                 }
@@ -95,7 +105,7 @@ impl CollectionEntry {
                 }
                 continue;
             }
-            if self.clustered_index().is_some_and(|index| index.get_str("name").is_ok_and(|name| name == spec.name())) {
+            if clustered_name == Some(spec.name()) {
                 let message = format!("The clustered index already has the name {}", spec.name());
                 return Err(Error::new(Code::IndexKeySpecsConflict, message));
             }

@@ -27,6 +27,7 @@ pub struct IndexSpec {
     refuses_new_duplicates: bool,
     sparse: bool,
     hidden: bool,
+    clustered: bool,
     /// Whether it has been pinned as a global index, or as a local one.
     global: Option<bool>,
     /// It changes nothing, since every index is built in the background, but tools compare what they asked for.
@@ -131,6 +132,11 @@ impl IndexSpec {
 
     pub fn is_sparse(&self) -> bool {
         self.sparse
+    }
+
+    /// Only a request can be: it names a clustered collection's index on `_id`, which is never stored.
+    pub fn is_clustered(&self) -> bool {
+        self.clustered
     }
 
     /// A hidden index is kept and enforced, but serves no query.

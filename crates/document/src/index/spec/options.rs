@@ -55,6 +55,7 @@ impl IndexSpec {
             refuses_new_duplicates: false,
             sparse,
             hidden,
+            clustered: false,
             global,
             background,
             expire_after_seconds,
@@ -187,7 +188,8 @@ impl IndexSpec {
             | "max"
             | "finestIndexedLevel"
             | "coarsestIndexedLevel" => {}
-            "storageEngine" | "bucketSize" | "clustered" => {
+            "clustered" => self.clustered = flag()?,
+            "storageEngine" | "bucketSize" => {
                 return Err(Error::unsupported(format_args!("the index option {option}")));
             }
             _ => bail!(InvalidIndexSpecificationOption, "The field '{option}' is not valid for an index specification"),
