@@ -181,6 +181,26 @@ def test_an_overtaken_restore_leaves_the_others_collections_whole_and_open(own, 
     assert overtakings and state(client) == before
 
 
+@pytest.mark.parametrize("overtaking", ["first", "second"])
+def test_an_overtaken_restore_can_be_killed_at_any_later_command(own, client, tmp_path, overtaking):
+    for collection in client.shop.a, client.shop.b:
+        collection.insert_one({"_id": 1})
+    for name in "first", "second":
+        waybill("backup", "--uri", own.uri, "--out", tmp_path / name)
+    closed = []
+
+    def overtake(_name, command, _frame):
+        if not closed and command.get("create") == "a":
+            waybill("restore", "--uri", own.uri, "--from", tmp_path / overtaking, "--drop")
+        elif not closed:
+            return
+        closed.append(client.shop.list_collection_names(filter={"options.restoring": {"$exists": True}}))
+
+    with relay(own, overtake) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path / "first", "--drop", succeeds=False)
+    assert closed and not any(closed)
+
+
 def test_nothing_can_be_put_where_a_restore_would_discard_it(client):
     client.shop.precious.insert_one({})
     client.shop.command("create", "closed", restoring="adding")

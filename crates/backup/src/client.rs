@@ -3,13 +3,16 @@
 //! Invariant: a command that changes anything is repeated only once its earlier copy is harmless, since a router that is
 //! paused may run that at any later time. The copy's permit is revoked, and an insert is a retryable write besides.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer};
 use waybill_document::Code;
+
+use crate::definition::list_names;
 
 pub(crate) const ADMIN: &str = "admin";
 pub(crate) const HISTORY_LOST: i32 = 286;
@@ -43,6 +46,8 @@ pub(crate) struct Client {
     cluster_time: Option<RawDocumentBuf>,
     /// What its changes carry. MongoDB has no such thing.
     permit: Option<RawDocumentBuf>,
+    /// See `only_while`.
+    needed: Vec<String>,
     pub(crate) is_sharded: bool,
     /// After this long without a reply, another router is tried.
     pub(crate) reply_limit: Duration,
@@ -111,6 +116,7 @@ impl Client {
             writes: 0,
             cluster_time: None,
             permit: None,
+            needed: Vec::new(),
             is_sharded: deployment.is_sharded(),
             reply_limit: REPLY_LIMIT,
         })
@@ -148,11 +154,30 @@ impl Client {
         self.take_permit(database, &rawdoc! {"getPermit": 1})
     }
 
+    /// Revokes the database's permit, and stops `changes` if any of these collections of it has gone. So a rival that takes one
+    /// away, and then calls this, knows that no more of them will begin.
+    pub(crate) fn only_while(
+        &mut self,
+        database: &str,
+        needed: Vec<String>,
+        changes: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.needed = needed;
+        let outcome =
+            self.take_permit(database, &rawdoc! {"getPermit": 1, "revoke": true}).and_then(|()| changes(self));
+        self.needed.clear();
+        outcome
+    }
+
     fn take_permit(&mut self, database: &str, request: &RawDocument) -> Result<()> {
         self.permit = match self.run(database, request) {
             Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => None,
             reply => Some(reply?.get_document("permit")?.to_owned()),
         };
+        if !self.needed.is_empty() {
+            let names = BTreeSet::from_iter(list_names(self, database)?);
+            ensure!(self.needed.iter().all(|name| names.contains(name)), "another restore has begun");
+        }
         Ok(())
     }
 

@@ -440,7 +440,7 @@ impl<'a> Restore<'a> {
         let mut present = definitions.iter().filter_map(|definition| staging.get(definition));
         let replaces = self.args.drop && present.any(|found| !found.is_placeholder());
         self.mark_erased_if(replaces)?;
-        self.put_in_place(&loaded.run, &staging)?;
+        self.put_in_place(loaded, &staging)?;
         self.mark_erased_if(replaces)?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
@@ -467,22 +467,26 @@ impl<'a> Restore<'a> {
         marked.context("cannot mark the transactions that the restore erases")
     }
 
-    fn put_in_place(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
-        let left = Vec::from_iter(self.parts(run).filter_map(|part| Some((holdings.get(&part.staged)?, part.real))));
+    fn put_in_place(&mut self, loaded: &Loaded, holdings: &Holdings) -> Result<()> {
+        let left =
+            Vec::from_iter(self.parts(&loaded.run).filter_map(|part| Some((holdings.get(&part.staged)?, part.real))));
         let (definitions, client, replaces) = (self.definitions(), &mut self.client, self.args.drop);
         let what = |real: &Definition| format!("cannot put {} in place", real.namespace());
         // One rename is atomic by itself.
         let closes = definitions.len() > 1
             || left.iter().flat_map(|(_, real)| holdings.get(real)).any(Definition::is_placeholder);
-        for (_, real) in &left {
-            if replaces {
-                real.drop_if_view(client).with_context(|| what(real))?;
+        let staged = left.iter().map(|(part, _)| part.name.clone()).chain([loaded.marker().name]).collect();
+        client.only_while(STAGING, staged, |client| {
+            for (_, real) in &left {
+                if replaces {
+                    real.drop_if_view(client).with_context(|| what(real))?;
+                }
+                if closes {
+                    real.close(client, replaces).with_context(|| what(real))?;
+                }
             }
-            if closes {
-                real.close(client, replaces).with_context(|| what(real))?;
-            }
-        }
-        reopen_all_but(client, &left.iter().map(|(_, real)| real.namespace()).collect())?;
+            reopen_all_but(client, &left.iter().map(|(_, real)| real.namespace()).collect())
+        })?;
         for view in definitions.iter().filter(|it| it.is_view() && holdings.check(it).is_err()) {
             if replaces {
                 view.drop(client)?;
@@ -490,7 +494,9 @@ impl<'a> Restore<'a> {
             view.create_as_it_was(client).with_context(|| format!("cannot create {}", view.namespace()))?;
         }
         left.iter()
-            .try_for_each(|(part, real)| part.rename(client, real, replaces || closes).with_context(|| what(real)))
+            .try_for_each(|(part, real)| part.rename(client, real, replaces || closes).with_context(|| what(real)))?;
+        // A restore that this one overtook may have closed names until now, and have been killed.
+        client.only_while(STAGING, vec![loaded.marker().name], |client| reopen_all_but(client, &BTreeSet::new()))
     }
 
     /// Of the staging database, and of every database in the backup.
