@@ -15,13 +15,16 @@ use super::{Part, ResumeToken};
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::to_date;
 
+/// The names of a rendered event's fields, and those of its values that have a fixed size, take less.
+const FRAME_BYTES_MAX: usize = 320;
+
 pub(crate) struct Event {
     pub(crate) position: Position,
     pub(crate) namespace: String,
     pub(crate) transaction: Option<TransactionId>,
     date: Timestamp,
     body: Body,
-    plain: OnceLock<Option<RawDocumentBuf>>,
+    plain: OnceLock<Option<Box<[u8]>>>,
 }
 
 enum Body {
@@ -106,6 +109,14 @@ impl Event {
         size_of::<Self>() + self.position.order.len() + self.namespace.len() + body
     }
 
+    /// What `plain` may add to `bytes`. A token has the position in hexadecimal.
+    pub(crate) fn plain_bytes_max(&self) -> usize {
+        match &self.body {
+            Body::Document(row) => FRAME_BYTES_MAX + 2 * self.position.order.len() + row.len(),
+            Body::Definition(_) => 0,
+        }
+    }
+
     /// A rename has two.
     pub(super) fn namespaces(&self) -> impl Iterator<Item = &str> {
         let target = match &self.body {
@@ -135,9 +146,11 @@ impl Event {
     pub(crate) fn plain(&self, cluster: GroupIncarnation) -> Option<&RawDocument> {
         let render = || {
             let token = ResumeToken { cluster, position: self.position.clone(), part: Part::WHOLE };
-            self.render(&token, Presentation::default(), None).ok().flatten()
+            let plain = self.render(&token, Presentation::default(), None).ok()??.into_bytes();
+            debug_assert!(plain.len() <= self.plain_bytes_max());
+            Some(plain.into())
         };
-        matches!(self.body, Body::Document(_)).then(|| self.plain.get_or_init(render).as_deref()).flatten()
+        matches!(self.body, Body::Document(_)).then(|| self.plain.get_or_init(render).as_deref()).flatten().map(trusted)
     }
 
     /// Nothing if such a stream does not show it. `looked_up` is for `FullDocument::UpdateLookup`.

@@ -34,6 +34,9 @@ pub(super) struct Tail {
     start: Position,
     end: Position,
     bytes: usize,
+    plain_bytes_max: usize,
+    /// Some stream has used `Event::plain`, so room is left for that.
+    is_filtered: bool,
     /// How many events it has ever been given.
     count: u64,
     /// No group has been asked for anything later. Absent while no thread is extending it.
@@ -100,12 +103,14 @@ impl Tail {
 
     fn extend(&mut self, events: Vec<Arc<Event>>, end: Position) {
         self.bytes += events.iter().map(|event| event.bytes()).sum::<usize>();
+        self.plain_bytes_max += events.iter().map(|event| event.plain_bytes_max()).sum::<usize>();
         (self.count, self.end) = (self.count + events.len() as u64, end);
         self.events.extend(events);
-        while self.bytes > TAIL_BYTES_MAX
+        while self.bytes + usize::from(self.is_filtered) * self.plain_bytes_max > TAIL_BYTES_MAX
             && let Some(oldest) = self.events.pop_front()
         {
             (self.bytes, self.start) = (self.bytes - oldest.bytes(), oldest.position.just_after());
+            self.plain_bytes_max -= oldest.plain_bytes_max();
         }
     }
 
@@ -119,7 +124,7 @@ impl Tail {
 
 impl Changes {
     /// Nothing if the tail does not reach back so far.
-    pub(crate) fn take_from_tail(&self, watched: &Watched, from: &Position) -> Option<Taken> {
+    pub(crate) fn take_from_tail(&self, watched: &Watched, from: &Position, uses_plain: bool) -> Option<Taken> {
         let (mut tail, used, time) = (lock(&self.process().tail), self.now().instant, self.floor());
         if tail.asked_through.is_none() {
             let start = Position::end_of(time);
@@ -137,6 +142,7 @@ impl Changes {
             tail.interests.insert(watched.name.clone(), Interest { from, used });
         }
         tail.wanted_through = time;
+        tail.is_filtered |= uses_plain;
         let interest = tail.interests.get_mut(&watched.name)?;
         interest.used = used;
         (*from >= interest.from && *from >= tail.start).then(|| tail.take(watched, from))

@@ -20,11 +20,13 @@ pub(super) struct EventSource {
     /// Where `events` end.
     next: Position,
     merge: Option<Merge>,
+    /// Its stream filters by `Event::plain`.
+    pub(super) uses_plain: bool,
 }
 
 impl EventSource {
-    pub(super) fn new(watched: Watched, from: Timestamp) -> Self {
-        Self { watched, events: VecDeque::new(), next: Position::start_of(from), merge: None }
+    pub(super) fn new(watched: Watched, from: Timestamp, uses_plain: bool) -> Self {
+        Self { watched, events: VecDeque::new(), next: Position::start_of(from), merge: None, uses_plain }
     }
 
     /// No event that is still to come is earlier.
@@ -33,7 +35,8 @@ impl EventSource {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.events.iter().map(|event| event.bytes()).sum::<usize>() + self.merge.as_ref().map_or(0, Merge::bytes)
+        let bytes = |event: &Arc<Event>| event.bytes() + usize::from(self.uses_plain) * event.plain_bytes_max();
+        self.events.iter().map(bytes).sum::<usize>() + self.merge.as_ref().map_or(0, Merge::bytes)
     }
 
     /// Takes one step towards more events. False if it has waited until then in vain.
@@ -41,7 +44,7 @@ impl EventSource {
     /// A group that cannot be reached is only a wait. An error would use up a driver's one attempt to resume.
     pub(super) async fn fill(&mut self, worker: &Changes, until: Instant) -> Result<bool, Cause> {
         let before = self.next.clone();
-        if let Some(taken) = worker.take_from_tail(&self.watched, &self.next) {
+        if let Some(taken) = worker.take_from_tail(&self.watched, &self.next, self.uses_plain) {
             self.events.extend(taken.events);
             (self.next, self.merge) = (taken.next, None);
             let Some(count) = taken.ends_at.filter(|_| self.next == before) else { return Ok(true) };

@@ -41,7 +41,8 @@ pub(in crate::read) struct ChangeStream {
 impl ChangeStream {
     pub(super) fn new(watched: Watched, token: ResumeToken, presentation: Presentation, output: Output) -> Self {
         let (looked_up, held, ready, end, failure, until, turn_bytes) = Default::default();
-        let source = EventSource::new(watched, token.position.time);
+        let uses_plain = output.filter().is_some() && presentation == Presentation::default();
+        let source = EventSource::new(watched, token.position.time, uses_plain);
         Self { source, presentation, looked_up, output, held, ready, token, end, failure, until, turn_bytes }
     }
 
@@ -120,7 +121,7 @@ impl ChangeStream {
     fn show_next(&mut self, looked_up: Option<Document>) -> Result<(), Cause> {
         let event = self.source.events.pop_front().expect("the caller found one");
         self.turn_bytes += event.bytes();
-        if let Some(filter) = self.output.filter().filter(|_| self.presentation == Presentation::default())
+        if let Some(filter) = self.output.filter().filter(|_| self.source.uses_plain)
             && event.plain(self.token.cluster).is_some_and(|plain| filter.matches(plain).is_ok_and(|it| !it))
         {
             return Ok(());
