@@ -36,6 +36,13 @@ impl Deployment {
         self.0.is_sharded
     }
 
+    /// Gives up sooner than a driver would on a server that hangs, unless there is no other to turn to.
+    pub fn limit_silence(&self, silence_max: Duration) {
+        if self.0.servers.len() > 1 {
+            *self.0.silence_max.lock() = silence_max;
+        }
+    }
+
     /// Callers with consecutive numbers start on different routers.
     pub fn caller(&self, number: usize) -> anyhow::Result<Caller> {
         let server = Some(number % self.0.servers.len()).filter(|&server| self.0.servers[server].is_available());

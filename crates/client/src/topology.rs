@@ -23,6 +23,8 @@ pub struct Topology {
     /// The time inside `signed_time`, readable without its lock.
     cluster_time: AtomicU64,
     signed_time: Mutex<Vec<u8>>,
+    /// A server whose heartbeat takes this long is lost.
+    pub(crate) silence_max: Mutex<Duration>,
 }
 
 pub(crate) struct Server {
@@ -68,6 +70,7 @@ impl Topology {
             became_available: Notify::new(),
             cluster_time: 0.into(),
             signed_time: Mutex::default(),
+            silence_max: CONNECT_TIMEOUT.into(),
         });
         let monitors: Vec<_> = (0..topology.servers.len()).map(|i| (Arc::downgrade(&topology), i)).collect();
         std::thread::Builder::new().name("bench-monitor".into()).spawn(move || {
@@ -170,7 +173,8 @@ async fn monitor(topology: Weak<Topology>, index: usize) {
     while let Some(topology) = topology.upgrade() {
         let server = &topology.servers[index];
         let (generation, asked_at) = (server.generation(), std::time::Instant::now());
-        match timeout(CONNECT_TIMEOUT, takes_writes(server, &mut connection)).await {
+        let silence_max = *topology.silence_max.lock();
+        match timeout(silence_max, takes_writes(server, &mut connection)).await {
             Ok(Ok(true)) => {
                 server.is_slow.store(asked_at.elapsed() > SLOW_HEARTBEAT, Relaxed);
                 server.available.store(true, Relaxed);

@@ -48,6 +48,9 @@ pub(in crate::backup) struct FollowArgs {
 /// Each try leaves chunks behind, until they are pruned. The pause doubles with each failure in a row.
 const BASE_RETRY_PAUSE: Duration = Duration::from_secs(10);
 const BASE_RETRY_PAUSE_MAX: Duration = Duration::from_secs(3600);
+/// With the default period, these keep the archive within 15 s when a router hangs or dies.
+const ROUTER_SILENCE_MAX: Duration = Duration::from_secs(4);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// Listing the outcomes that are certain gets no more than one part in this many of the time.
 const CERTAIN_LISTING_SHARE: u32 = 10;
 
@@ -87,6 +90,7 @@ impl FollowArgs {
     /// Returns only if it fails for good.
     pub(in crate::backup) fn run(&self, target: &Target, place: &Path, pace: Pace) -> Result<()> {
         let deployment = target.connect_patiently()?;
+        deployment.limit_silence(ROUTER_SILENCE_MAX);
         let mut client = Client::new(&deployment, 0)?;
         let archive = Archive::open_or_create(place, self.key_file.as_deref(), &cluster_id(&mut client)?);
         let archive = Arc::new(archive.with_context(|| format!("cannot archive to {}", place.display()))?);
@@ -133,7 +137,7 @@ impl Archiver<'_> {
         self.archive.unfinished_base()?.into_iter().for_each(|number| self.start_base(number));
         let (mut position, mut announced) = (Some(self.find_position()?), None);
         loop {
-            let began = Instant::now();
+            let (began, was_well, mut period) = (Instant::now(), position.is_some(), self.args.every_s);
             match position.take().map_or_else(|| self.find_position(), Ok).and_then(|it| self.advance(it)) {
                 Ok((next, reached)) => {
                     // After a gap, the new base may be complete before this has seen it missing.
@@ -147,9 +151,12 @@ impl Archiver<'_> {
                 Err(error) => {
                     eprintln!("warning: the archive is falling behind: {error:#}");
                     announced = None;
+                    if was_well {
+                        period = period.min(FIRST_RETRY_PAUSE);
+                    }
                 }
             }
-            thread::sleep(self.args.every_s.saturating_sub(began.elapsed()));
+            thread::sleep(period.saturating_sub(began.elapsed()));
         }
     }
 
