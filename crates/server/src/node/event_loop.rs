@@ -205,9 +205,11 @@ impl EventLoop {
         if let Some(hand_over) = is_wanted.then(|| self.workers.drafting(&self.core)).flatten() {
             self.link_thread.lend(&mut lock(&self.links), self.intake.batches_taken(), hand_over);
         } else if self.link_thread.has_links() {
-            self.link_thread.take_back(&mut lock(&self.links));
-            // The next turn reads its mail before its links.
-            self.workers.await_drafts();
+            // Costly drafts can take seconds, so this thread goes on leading until the last has come back.
+            let is_drained = self.link_thread.stop_reading() == self.intake.batches_taken();
+            if is_drained || self.core.is_retired() {
+                self.link_thread.take_back(&mut lock(&self.links));
+            }
         }
     }
 

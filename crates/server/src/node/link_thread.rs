@@ -51,6 +51,7 @@ struct Orders {
     replies: Vec<Vec<(LinkId, NodeMessage)>>,
     reply_bytes: usize,
     calls: Vec<Call>,
+    batches_made: u64,
     batches_taken: u64,
     hand_over: Option<HandOver>,
 }
@@ -88,13 +89,20 @@ impl LinkThread {
         }
     }
 
-    /// Before `own` is read again, every batch must have come back.
+    /// Has the thread read no more until the next `lend`. Returns how many batches it has ever handed over.
+    pub(super) fn stop_reading(&mut self) -> u64 {
+        let (_lent, mut orders) = (lock(&self.shared.links), self.shared.orders.lock());
+        orders.hand_over = None;
+        orders.batches_made
+    }
+
+    /// After `stop_reading`. Before `own` is read again, every batch must have come back.
     pub(super) fn take_back(&mut self, own: &mut Links) {
         assert!(self.replies.is_empty(), "a turn's replies have not been flushed");
         let mut lent = lock(&self.shared.links);
         self.shared.send_replies(&mut lent);
         lent.move_routers_to(own);
-        (self.shared.orders.lock().hand_over, self.has_links) = (None, false);
+        self.has_links = false;
     }
 
     pub(super) fn send(&mut self, own: &mut Links, link: LinkId, message: NodeMessage) {
@@ -136,7 +144,7 @@ impl LinkThread {
 impl Shared {
     fn serve(&self, mut poll: Poll, wake: impl Fn()) {
         crate::avoid_disk_interrupts();
-        let (mut events, mut scratch, mut batches) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES], 0);
+        let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);
         loop {
             let calls = std::mem::take(&mut self.orders.lock().calls);
             calls.into_iter().for_each(|call| call());
@@ -146,7 +154,7 @@ impl Shared {
                     links.note(id, event);
                 }
             }
-            self.read_requests(&mut links, began, &mut scratch, &mut batches);
+            self.read_requests(&mut links, began, &mut scratch);
             let was_behind = self.is_behind.load(SeqCst);
             self.send_replies(&mut links);
             let deadline = links.deadline(began);
@@ -160,14 +168,14 @@ impl Shared {
         }
     }
 
-    fn read_requests(&self, links: &mut Links, now: Instant, scratch: &mut [u8], batches: &mut u64) {
+    fn read_requests(&self, links: &mut Links, now: Instant, scratch: &mut [u8]) {
         let orders = self.orders.lock();
-        let batches_max = orders.batches_taken + BATCHES_MAX;
-        let Some(hand_over) = orders.hand_over.clone().filter(|_| *batches < batches_max) else { return };
+        let (mut batches, batches_max) = (orders.batches_made, orders.batches_taken + BATCHES_MAX);
+        let Some(hand_over) = orders.hand_over.clone().filter(|_| batches < batches_max) else { return };
         drop(orders);
         let mut finish = |batch| {
-            hand_over(*batches, batch, *batches < batches_max);
-            *batches += 1;
+            hand_over(batches, batch, batches < batches_max);
+            batches += 1;
         };
         let mut batch = Batch::default();
         links.receive(now, scratch, |link, _, event| {
@@ -180,6 +188,7 @@ impl Shared {
         if !batch.is_empty() {
             finish(batch);
         }
+        self.orders.lock().batches_made = batches;
     }
 
     fn send_replies(&self, links: &mut Links) {

@@ -66,11 +66,6 @@ impl Pool {
         let is_overdue = |state: &mut State| state.running.first().is_some_and(|&began| began + patience < now);
         self.0.has_finished.wait_while(&mut self.0.state.lock(), is_overdue);
     }
-
-    pub(super) fn await_all(&self) {
-        let has_work = |state: &mut State| !state.running.is_empty() || !state.queue.is_empty();
-        self.0.has_finished.wait_while(&mut self.0.state.lock(), has_work);
-    }
 }
 
 impl Shared {
@@ -140,7 +135,8 @@ mod tests {
                     done.fetch_add(1, SeqCst);
                 });
             }
-            pool.await_all();
+            let has_work = |state: &mut State| !state.running.is_empty() || !state.queue.is_empty();
+            pool.0.has_finished.wait_while(&mut pool.0.state.lock(), has_work);
             assert_eq!((done.load(SeqCst), pool.0.state.lock().threads), (9 * round, 3));
         }
     }

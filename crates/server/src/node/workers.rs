@@ -17,6 +17,9 @@ use crate::mailbox::Mailbox;
 
 /// Far longer than a work budget lasts.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A batch that has waited this long for a worker is behind costly drafts, and is only decoded. Votes and pings keep their
+/// order with it, whereas on the node's own thread they pass costly work.
+const DRAFT_DELAY_MAX: Duration = Duration::from_millis(100);
 /// If the node's own thread spends this share of its time waiting for a processor, the machine has none to spare.
 const QUEUED_SHARE_MAX: f64 = 0.1;
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
@@ -88,11 +91,12 @@ impl Workers {
             Arc::new((core.drafter()?, core.store().shared(), self.mailbox.clone(), self.being_drafted.clone()));
         let pool = self.short.clone();
         Some(Arc::new(move |serial, batch: Batch, has_room: bool| {
-            let shared = shared.clone();
+            let (shared, read_at) = (shared.clone(), Instant::now());
             pool.run(move |activity| {
                 let (drafter, store, mailbox, being_drafted) = &*shared;
+                let is_timely = read_at.elapsed() < DRAFT_DELAY_MAX;
                 // This batch may have a copy of the request that is holding the node's own thread.
-                let mut drafter = (has_room && !watchdog::is_busy()).then(|| drafter.clone());
+                let mut drafter = (has_room && is_timely && !watchdog::is_busy()).then(|| drafter.clone());
                 store.read(|store| {
                     let draft = |id, request: &_| {
                         let (drafter, store) = (drafter.as_mut()?, store?);
@@ -130,10 +134,6 @@ impl Workers {
     /// Work that never ends must stop the node's own thread too, so that the group elects a primary that has workers.
     pub(super) fn await_overdue(&self, now: Instant) {
         [&self.short, &self.long].into_iter().for_each(|pool| pool.await_overdue(now, PATIENCE));
-    }
-
-    pub(super) fn await_drafts(&self) {
-        self.short.await_all();
     }
 }
 
