@@ -121,11 +121,9 @@ impl Search {
         };
         let ran = self.drive(&mut run, bookmark);
         // Whatever it found after passing over a miss, an error included, is not the answer.
-        if run.misses_left.is_some() {
-            return Err(StoreError::Miss.into());
-        }
-        // Its caller gets no count, and a batch may go on to fail on thousands more.
-        if let Err(Halt::Fail(_)) = ran {
+        let ran = if run.misses_left.is_some() { Err(StoreError::Miss.into()) } else { ran };
+        // Its caller gets no count, and thousands more may go on to fail or to wait in the same turn.
+        if ran.is_err() {
             WorkMeter::note(run.searched.rows * BYTES_PER_ROW);
         }
         ran.map(|()| run.searched)

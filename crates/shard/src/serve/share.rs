@@ -101,6 +101,7 @@ fn latest_match(
         found = Some(key);
         Ok(ControlFlow::Break(()))
     })?;
+    env.charge(searched.rows);
     env.note_effort(super::explain::effort(&search, &searched));
     Ok(found.map(|key| (key, Arc::clone(&search.filter))))
 }
