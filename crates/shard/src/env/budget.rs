@@ -71,7 +71,16 @@ impl Env {
 
     /// The node has seen to its sockets and its log.
     pub(crate) fn note_break(&mut self) {
-        self.spent = 0;
+        (self.spent, self.spent_earlier) = (0, 0);
+    }
+
+    pub(crate) fn note_end_of_turn(&mut self) {
+        self.spent_earlier = self.spent;
+    }
+
+    /// Whether what has arrived in this turn has by itself made a break overdue.
+    pub(crate) fn turn_is_full(&self) -> bool {
+        !self.fits_between_breaks(self.spent - self.spent_earlier)
     }
 
     /// How many rows a slice that starts now may examine.

@@ -25,6 +25,8 @@ pub(crate) struct Env {
     effort: Effort,
     /// Rows worked through since the last break.
     spent: usize,
+    /// How many of those were by the end of the last timeout, and so in an earlier turn.
+    spent_earlier: usize,
     admission: Admission,
     disk_full: bool,
     spare_bytes: u64,
@@ -43,6 +45,7 @@ impl Env {
             counters: ShardCounters::default(),
             effort: Effort::default(),
             spent: 0,
+            spent_earlier: 0,
             admission: Admission::new(config.overlay_bytes_max, config.rows_per_turn),
             disk_full: false,
             spare_bytes: u64::MAX,

@@ -216,6 +216,8 @@ impl Shard {
 
     pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
         self.env.set_now(now);
+        // The backlog gets a new budget, though the node has yet to see to its sockets. It stays due if it is left.
+        let has_room_for_backlog = !self.env.turn_is_full();
         self.log.handle_timeout(&self.env);
         self.jobs.run_due_jobs(
             &mut self.env,
@@ -238,7 +240,11 @@ impl Shard {
         self.txns.expire_leases(&self.env, &mut self.log);
         run::run_woken(self, store)?;
         run::review_waiters(self, store)?;
-        run::run_backlog(self, store)
+        if has_room_for_backlog {
+            run::run_backlog(self, store)?;
+        }
+        self.env.note_end_of_turn();
+        Ok(())
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

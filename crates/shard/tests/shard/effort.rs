@@ -55,6 +55,23 @@ fn a_page_ends_sooner_when_its_filter_is_costly() {
 }
 
 #[test]
+fn a_turn_that_begins_with_a_costly_write_takes_no_other_from_the_backlog() {
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 10, ..ShardConfig::default() });
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 0 })));
+    primary.pass(200);
+    let before = primary.shard.status().counters.statements;
+    for _ in 0..3 {
+        let sum = rawdoc! { "$sum": { "$map": { "input": { "$range": ["$_id", 50_000] }, "in": "$$this" } } };
+        let request = primary.alone(update(rawdoc! { "_id": 0, "$expr": sum }, rawdoc! { "$inc": { "n": 1 } }));
+        primary.send(request);
+    }
+    for turn in 1..=3 {
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+        assert_eq!(primary.shard.status().counters.statements - before, turn);
+    }
+}
+
+#[test]
 fn a_long_list_of_absent_values_is_searched_in_pages() {
     let mut primary = with_documents(0, 0);
     for id in [0, 999, 1000, 1001, 4999] {
