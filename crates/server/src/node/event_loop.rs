@@ -147,8 +147,8 @@ impl EventLoop {
     }
 
     fn read_mail(&mut self, now: Now) {
-        if let Some(Ended { result, heard_after, took_at_least }) = self.log.poll() {
-            self.vitals.log_write_seconds.observe(heard_after.as_secs_f64());
+        if let Some(Ended { result, took_at_least }) = self.log.poll() {
+            self.vitals.log_write_seconds.observe(took_at_least.as_secs_f64());
             self.core.note_log_time(now, took_at_least);
             self.core.handle_log_done(now, result);
         }

@@ -42,7 +42,6 @@ struct Running {
 
 pub(super) struct Ended {
     pub result: Result<(), LogError>,
-    pub heard_after: Duration,
     /// Leaves out the time for which the news may have waited for the node's thread.
     pub took_at_least: Duration,
 }
@@ -105,11 +104,11 @@ impl LogWriter {
             }
             Some(Err(error)) => (Err(LogError::Failed(format!("writing directly: {error}"))), seen_for),
         };
-        let Running { job, began, .. } = self.running.take()?;
+        let Running { job, .. } = self.running.take()?;
         if result.is_ok() {
             self.tail.advance(&job);
         }
-        Some(Ended { result, heard_after: began.elapsed(), took_at_least })
+        Some(Ended { result, took_at_least })
     }
 
     fn fall_back(&mut self, job: &LogJob, error: &io::Error) {
