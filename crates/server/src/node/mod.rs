@@ -179,6 +179,8 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     ]);
     core.shard.has_workers = settings.worker_threads > 0;
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
+    // About 20,000. Under a backlog every client's session comes round in turn, and a cache of fewer would never hit.
+    core.shard.session_bytes_min = 24 << 20;
     core
 }
 

@@ -10,6 +10,8 @@ pub struct ShardConfig {
     pub required_format: u32,
     /// For the latest versions of documents, sessions, kept pages and location hints.
     pub cache_bytes: usize,
+    /// The caches of sessions and their claims may grow to this, even if their share of `cache_bytes` is less.
+    pub session_bytes_min: usize,
     /// How long replaced versions stay readable.
     pub history: Duration,
     /// How long a cursor or a backup can keep them for. Without this, one that is read slowly for ever would fill the
@@ -72,6 +74,7 @@ impl Default for ShardConfig {
         Self {
             required_format: waybill_protocol::OLDEST_FORMAT,
             cache_bytes: 64 << 20,
+            session_bytes_min: 0,
             history: Duration::from_secs(300),
             history_max: Duration::from_secs(48 * 60 * 60),
             ceiling_lead: Duration::from_millis(500),

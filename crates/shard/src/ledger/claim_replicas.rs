@@ -30,7 +30,8 @@ pub(crate) struct ClaimReplicas {
     /// Every claim replica begins in the catalog's group.
     is_first_home: bool,
     /// A claim's reply waits for all that is staged, so these need not say which entry wrote them.
-    recent_rows: Cache<(ClaimReplica, SessionId), ClaimRow>,
+    /// They are in the order of the session's bucket. One that is absent must be read.
+    recent_rows: Cache<SessionId, [Option<ClaimRow>; CLAIM_REPLICAS_PER_BUCKET]>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,7 +47,7 @@ impl ClaimReplicas {
         Ok(Self {
             moved: moved.unwrap_or_default(),
             is_first_home: env.group() == GroupId::CATALOG,
-            recent_rows: Cache::new(env.config().cache_bytes / 32),
+            recent_rows: Cache::new((env.config().cache_bytes / 32).max(env.config().session_bytes_min / 3)),
         })
     }
 
@@ -59,17 +60,16 @@ impl ClaimReplicas {
     ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
         let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
         let mut reserved = Vec::new();
-        for (claim_replica, claim_result) in
-            ClaimReplica::bucket_of(claim.id.session).into_iter().zip(&mut claim_results)
-        {
+        let mut recent = self.recent_rows.peek(&claim.id.session).copied().unwrap_or_default();
+        for (place, claim_replica) in ClaimReplica::bucket_of(claim.id.session).into_iter().enumerate() {
             if self.orphan_ranges(claim_replica).is_open {
-                let before = match self.recent_rows.peek(&(claim_replica, claim.id.session)) {
-                    Some(&row) => Some(row),
+                let before = match recent[place] {
+                    Some(row) => Some(row),
                     None => log.view(store).record(&keys::claim(claim_replica, claim.id.session))?,
                 };
                 let (verdict, after) = claim.rule(before);
-                *claim_result = Some(verdict);
-                changes.extend((before != Some(after)).then_some((claim_replica, after)));
+                claim_results[place] = Some(verdict);
+                changes.extend((before != Some(after)).then_some((place, claim_replica, after)));
                 if let Some(reservation) = claim.reservation {
                     let key = keys::reservations(claim_replica, claim.id.session);
                     let mut all: Reservations = log.view(store).record(&key)?.unwrap_or_default();
@@ -82,9 +82,12 @@ impl ClaimReplicas {
         if !changes.is_empty() || !reserved.is_empty() {
             log.count_operation();
         }
-        for (claim_replica, row) in changes {
+        for &(place, claim_replica, row) in &changes {
             log.put_record(keys::claim(claim_replica, claim.id.session), &row);
-            self.recent_rows.insert((claim_replica, claim.id.session), row, 0);
+            recent[place] = Some(row);
+        }
+        if !changes.is_empty() {
+            self.recent_rows.insert(claim.id.session, recent, 0);
         }
         reserved.into_iter().for_each(|(key, all)| log.put_record(key, &all));
         Ok(claim_results)
@@ -103,7 +106,7 @@ impl ClaimReplicas {
     pub(crate) fn import(&mut self, log: &mut Log, version: u64, rows: &ClaimRows) {
         for (claim_replica, session, row, reservations) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
             if version > self.orphan_ranges(*claim_replica).version {
-                self.recent_rows.take(&(*claim_replica, *session));
+                self.recent_rows.take(session);
                 log.put_record(keys::claim(*claim_replica, *session), row);
                 if !reservations.is_empty() && Rule::CarryReservations.holds() {
                     log.put_record(keys::reservations(*claim_replica, *session), reservations);

@@ -55,7 +55,7 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub(crate) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
         Ok(Self {
-            cache: Cache::new(env.config().cache_bytes / 8),
+            cache: Cache::new((env.config().cache_bytes / 8).max(env.config().session_bytes_min / 3 * 2)),
             large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
             common_changes: 0,
             uncounted_rows: 0,
