@@ -49,6 +49,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Restoring at scale](restoring-at-scale.md) | 2027-01-08 | current |
 | [Rolling upgrades: one cluster version, and gates](rolling-upgrades.md) | 2027-01-08 | current |
 | [Statistics by query shape](query-statistics.md) | 2027-01-08 | current |
+| [What is off by default](off-by-default.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 
 ## Queries

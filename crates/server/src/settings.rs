@@ -47,12 +47,28 @@ pub struct Settings {
     pub audit_dir: Option<PathBuf>,
     pub audit_file_mib: u64,
     pub cursor_history_hours: u64,
+    /// Gives tests fail points, to stop a command between two steps. It is off because they stall and fail other clients'
+    /// commands. Turn it on only in a cluster that a test owns. See `journal/decisions/off-by-default.md`.
     pub test_commands: bool,
+    /// Shows hours of clearing up in minutes. It is 1 because a driver's retry may come 30 minutes late, and would find
+    /// its receipt gone. Raise it only in a test of expiry. See `journal/decisions/off-by-default.md`.
     test_expiry_speedup: u32,
+    /// Gives logins and roles. It is off because it needs a first password, and a router without it listens only on
+    /// loopback. Turn it on wherever others can reach a router's machine. See `journal/decisions/logins.md`.
     pub auth: bool,
+    /// Hides drivers' traffic, and proves the server to them. It is off because every driver must then be given the
+    /// authority's certificate, and it costs 3 to 13% of the processor. Turn it on to listen beyond loopback, which is
+    /// refused without it. See `journal/decisions/tls.md`.
     pub tls: bool,
+    /// Lets a cluster span machines with no certificates or users. It is off because whoever reaches a port could then
+    /// read, write and vote. Turn it on only for throwaway data on a closed network. See `journal/decisions/off-by-default.md`.
     pub insecure_listen_anywhere: bool,
+    /// Gives the links between processes mutual TLS. It is unset because someone must make and hand out the
+    /// certificates. Set it along with `auth` or `tls`, as `cluster up` does. See `journal/decisions/tls.md`.
     pub secrets_dir: Option<PathBuf>,
+    /// Naming the device makes a node refuse to start without it, where otherwise it uses `/dev/vmclock0` if it can. It is
+    /// unset because most machines have none. Set it on machines that are snapshotted with their memory. See
+    /// `journal/decisions/vm-generation.md`.
     pub vmclock_device: Option<PathBuf>,
 }
 

@@ -52,6 +52,8 @@ pub struct MigrateArgs {
     /// Once nothing writes to the source: catch up, compare both sides, start expiry, and end
     #[arg(long)]
     cut_over: bool,
+    // It is off because only a full comparison finds a change that the stream never named. Use it when the writers cannot
+    // stay stopped for that long. See `journal/decisions/migrating-by-id.md`.
     /// At the cut-over compare only counts, which is quicker. Each document was read back when it was written
     #[arg(long, requires = "cut_over")]
     counts_only: bool,

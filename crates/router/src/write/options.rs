@@ -9,6 +9,8 @@ pub struct WriteOptions {
     /// Unless `bypassEmptyTsReplacement`: a whole document's empty timestamps are given the time.
     pub fills_timestamps: bool,
     /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
+    /// It is off because applications expect a duplicate to be refused. A restore into fewer groups needs it. See
+    /// `journal/decisions/twins.md`.
     pub allows_twins: bool,
     /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
     /// find their receipts, and each that has none fails so.

@@ -65,6 +65,8 @@ pub(crate) enum Command {
         /// The group, such as g2
         name: String,
     },
+    // It halves a busy document's p99 across zones. No zone is preferred at first, since its loss would make every group
+    // elect at once. Prefer the one that the routers and applications run in. See `journal/decisions/preferring-a-zone.md`.
     /// Have every group led from one zone, while its member there is well
     PreferZone {
         #[command(flatten)]
