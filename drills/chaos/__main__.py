@@ -30,7 +30,7 @@ def main() -> int:
     parser.add_argument("--global-indexes", action="store_true", help="make indexes global, and compare with scans")
     parser.add_argument("--pipelines", action="store_true", help="also run joins and $out, and let documents expire")
     parser.add_argument("--restores", type=int, default=0, metavar="N", help="end with N rounds of faults on restores")
-    parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use sightings")
+    parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use location hints")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
     arguments = parser.parse_args()
     if arguments.restores and arguments.reshape:

@@ -1,5 +1,5 @@
 """For an hour or so after a drop, the name cannot be given a new collection while the old one's group elects, even by a write that cannot be a
-retry. That is against the brief's fifth promise. A retryable write does need that group, which may have its receipt.
+retry. That is against the README's fifth promise. A retryable write does need that group, which may have its receipt.
 
 Cause: the old group's receipts are passed on before the new collection is stored, and not when a retry first needs them
 (`create_over` in crates/router/src/ddl/collections.rs). See journal/reviews/waits-that-remain.md."""

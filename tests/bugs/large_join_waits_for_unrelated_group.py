@@ -1,5 +1,5 @@
 """A pipeline that joins only in healthy groups waits for another group's election if there is no room to hold its results back, against
-the brief's fifth promise. So does one whose trial runs keep searching for new keys. This is what is left of `join_waits_for_unrelated_group`.
+the README's fifth promise. So does one whose trial runs keep searching for new keys. This is what is left of `join_waits_for_unrelated_group`.
 
 Cause: only a trial run that has ended is known to be fresh (crates/router/src/read/freshness.rs). See journal/reviews/waits-that-remain.md."""
 from _cluster import Cluster, run

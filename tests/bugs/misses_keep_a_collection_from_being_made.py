@@ -1,5 +1,5 @@
 """While one group elects, clients that keep sending retryable updates to a collection that does not exist can keep the insert that
-would make it waiting until the election ends, although it needs nothing of that group. This is against the brief's fifth promise.
+would make it waiting until the election ends, although it needs nothing of that group. This is against the README's fifth promise.
 
 Cause: each such update revises the name's entry, and a new collection is stored only over the revision that was read before its
 receipts were passed on (crates/router/src/write/missing.rs)."""

@@ -1,5 +1,5 @@
 """While g1 elects, a range cannot be moved from g0 to g2, though no transaction has touched it. One that is prepared in g0 and g1 has shared
-a counter, and has read a document of another range in g0. That is against the brief's fifth promise. Only the move waits: the range is served meanwhile.
+a counter, and has read a document of another range in g0. That is against the README's fifth promise. Only the move waits: the range is served meanwhile.
 
 Cause: a pin names a place and no shard key, so a prepared one holds every range of its collection in that group (`holders` in
 crates/shard/src/moves/handover.rs). That is the price of journal/bugs/sharding/bug-range_leaves_a_prepared_pin.md."""

@@ -1,5 +1,5 @@
 """If one of a collection's groups loses its primary just after a rename has heard from it, neither name is served in the healthy
-groups until it is back, against the brief's fifth promise. This is what is left of `rename_spreads_an_outage`.
+groups until it is back, against the README's fifth promise. This is what is left of `rename_spreads_an_outage`.
 
 Cause: the catalog decides a rename before its groups have promised to stop serving the old name, so it can then be neither finished
 nor called off (crates/router/src/ddl/rename.rs). See journal/reviews/waits-that-remain.md."""

@@ -1,4 +1,4 @@
-"""A router that has not used a range since it moved waits for the election of the group that it left, against the brief's fifth promise.
+"""A router that has not used a range since it moved waits for the election of the group that it left, against the README's fifth promise.
 
 Cause: only the group that a route leads to could say that the route is stale (crates/router/src/routing/ask.rs)."""
 from _cluster import Cluster, run

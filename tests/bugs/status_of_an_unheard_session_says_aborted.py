@@ -2,7 +2,7 @@
 cluster yet. The answer is `aborted`, and the transaction then commits. So a job with a login of its own, which is handed the ID early,
 may run the work again.
 
-One ID has two settled answers, against the brief's fourth promise. A refusal would do, and so would a commit that fails.
+One ID has two settled answers, against the README's fourth promise. A refusal would do, and so would a commit that fails.
 
 Cause: the question is taken to be about the asker's own session, whose first statement may have been lost, and only that one is
 fenced (crates/router/src/transaction/status.rs; journal/bugs/security/bug-status_says_aborted_to_another_user.md)."""

@@ -1,5 +1,5 @@
 """A retryable write that narrows the shard key only by `$expr` waits, for some sessions, for a group that it cannot match in, against the
-brief's fifth promise. So does one whose filter is malformed. This is what is left of `writes_need_an_unrelated_group`.
+README's fifth promise. So does one whose filter is malformed. This is what is left of `writes_need_an_unrelated_group`.
 
 Cause: every copy must pick the same group for the receipt. `$$NOW` differs between copies, and the router no longer knows whether an
 expression named it, so it ignores them all (`Route::receipt_home`)."""
