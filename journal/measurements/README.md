@@ -34,6 +34,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [What the advice on sizing rested on](sizing.md) | 2027-01-05 | record |
 | [A short trial at full size](trial-at-full-size.md) | 2027-01-08 | record |
 | [What two rounds and the other fixes since f7cc7526 cost](cost-of-two-rounds.md) | 2027-01-08 | record |
+| [The peak at full size](the-peak-at-full-size.md) | 2027-01-09 | record |
 
 ## Storage
 
