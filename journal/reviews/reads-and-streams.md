@@ -32,7 +32,7 @@
 - Names are listed undecoded only if every entry is ready or a view, and rights are applied as before.
 - Backups' pages across a lost group, folding, `killOp` and `maxTimeMS`.
 
-**Left.** `recall_misses` passes over a closing holder too, which could turn a repeated miss into `TransactionTooOld`. Two tries to stage that failed, so it is unchanged.
+**Left.** `recall_misses` passes over a closing holder too, which could turn a repeated miss into `TransactionTooOld`. Three tries to stage that failed, so it is unchanged. The last is kept, as `a_miss_that_a_group_slept_through_is_repeated_while_another_closes`.
 The shared rendering is not counted in the tail's 32 MiB, and is about as large again as its event. A backup's hung thread is lost until that member restarts.
 
 **Changed tests.** `reads_on_backups_keep_the_promises` gained 60 seeds after it had missed a path. It broke no promise, and keeps every seed and assertion, so it is as strict.

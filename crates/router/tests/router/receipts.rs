@@ -1814,6 +1814,22 @@ fn is_answered_during_removal(
     true
 }
 
+#[test]
+fn a_miss_that_a_group_slept_through_is_repeated_while_another_closes() {
+    let stories = [(G0, "g1"), (G1, "g0"), (G1, "g2"), (G2, "g0"), (G2, "g1")];
+    for ((silent, removed), delay) in stories.into_iter().flat_map(|it| [0, 8, 16].map(|delay| (it, delay))) {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        cluster.lose_primary(silent);
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
+        cluster.elect(silent);
+        assert_eq!(cluster.status(1, id(1)), Status::Committed);
+        cluster.pass(50);
+        let is_answered = is_answered_during_removal(&mut cluster, removed, delay, &sent, Ok(0));
+        assert!(is_answered, "{silent} slept, and {removed} was removed after {delay} ms");
+    }
+}
+
 fn assert_rests_on_closing_holder(holds: impl Fn(u64) -> bool) {
     assert!((0..20).step_by(4).all(&holds));
     waybill_protocol::Rule::switch_off(Some(waybill_protocol::Rule::AskClosingHolder));
