@@ -33,6 +33,12 @@ The problem, the options that were tried, and why one was chosen.
 | [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
 | [Geospatial, text and wildcard indexes](special-indexes.md) | 2027-01-08 | current |
 
+## Limits
+
+| Page | Date | Status |
+|---|---|---|
+| [One budget a turn, and no waiting for drafts](one-budget-a-turn.md) | 2027-01-08 | current |
+
 ## Operations
 
 | Page | Date | Status |
@@ -142,6 +148,7 @@ The problem, the options that were tried, and why one was chosen.
 | [A router's threads follow its load](threads-follow-the-load.md) | 2027-01-08 | current |
 | [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
 | [Boxing the rare variants of requests and replies](smaller-messages.md) | 2027-01-08 | current |
+| [Caching sessions under a backlog](sessions-under-a-backlog.md) | 2027-01-08 | current |
 | [Holding a group's entries apart: rejected](holding-entries-apart.md) | 2027-01-08 | current |
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |

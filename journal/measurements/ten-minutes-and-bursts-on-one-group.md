@@ -56,3 +56,4 @@ The cache was 64 MiB, with `--docs 82000 --threads 4 --seconds 30 --burst 5 --fu
 
 The host stole next to nothing, and next to nothing was shed. Drafts served 56% of statements in place of 98%, as they did [when their room was 32 MiB](../decisions/admission-control.md#an-overloaded-primary-threw-its-drafts-away).
 We did not find whether they are dropped for room or go stale while they wait, nor how much of the 76 µs they explain. Drafting a request only as it nears the head of the backlog would cure both, and is what to build next.
+[A later profile](../decisions/sessions-under-a-backlog.md) put more of the cost on sessions than on drafts.

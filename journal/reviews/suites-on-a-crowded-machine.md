@@ -14,7 +14,7 @@ The tests on real processes ran three times, beside builds and drills on 32 core
 | `8b7286f6`, quick | up to 900 | Five, from elections, an overloaded catalog and errors in a rolling restart | Not traced. Four passed when run again at a load of 45 |
 
 **The fifth is a weakness that is still there.** `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` failed again at 45. With ten copies on eight cores it failed in two of five runs,
-and in one of five on a build from before these changes. The primary's thread ran for over a second without turning, while 40 writes queued for one document. Our guess is that a filter's cost is not charged when its write then waits.
+and in one of five on a build from before these changes. The primary's thread ran for over a second without turning, while 40 writes queued for one document. Our guess is that a filter's cost is not charged when its write then waits. [That was wrong](../decisions/one-budget-a-turn.md).
 
 **The sabotage test failed once.** With `ConfirmByPresentBackup` off, the script `replaced_backup` gives its wrong answer at only 6 of 12 nearby timings, and a change elsewhere had moved it to the other half.
 The script is unchanged. The test now tries up to twenty starts, and demands that the one which catches the rule passes with it on. An independent check found that as strict.

@@ -24,7 +24,7 @@ counts only until it was last seen running. One that ends while the node's threa
 
 **Cost.** A starved primary could be relieved early, by being blamed for its disk. That now falls more to its late echoes.
 
-**What is left.** `waybill_log_write_seconds` still includes the wait for the node's thread. And a turn of 300 ms that gets under
+**What is left.** `waybill_log_write_seconds` now has the same lower bound, so it reads low when a write ends during a turn. A turn of 300 ms that gets under
 a third of a processor can outlast the election timeout.
 
 **Tests.** `a_long_turn_is_not_taken_for_a_slow_disk`.
