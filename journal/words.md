@@ -1,7 +1,8 @@
 # The journal's words, and today's
 
 The project once coined many words. The code and the manual now use those of the papers and of MongoDB. Older pages, and the names of
-pages and of bugs' scripts, keep the old ones.
+pages and of bugs' scripts, keep the old ones. "The brief" is the specification: [the first five promises](../README.md#the-promises), and [the main job](../benchmarks/README.md).
+"This round", said of work, is the work towards one release.
 
 | In the journal | Today | What it is |
 |---|---|---|

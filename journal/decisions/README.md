@@ -181,6 +181,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Model checking](model-checking.md) | 2027-01-04 | current |
 | [The drills](drills.md) | 2027-01-04 | current |
 | [The simulator](simulator.md) | 2027-01-04 | current |
+| [One harness, and still two checkers](one-harness.md) | 2027-01-08 | current |
 
 ## Transactions
 
