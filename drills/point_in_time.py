@@ -96,6 +96,15 @@ class Drill:
             self.cluster.wait_until_healthy(PATIENCE_S)
         return max(lags)
 
+    def hang_each_router(self) -> float:
+        lags = []
+        for name in ("router-0", "router-1"):
+            with self.cluster.paused(self.cluster.process(name)):
+                say(f"paused {name}")
+                lags.append(self.worst_lag_during(13))
+            self.cluster.wait_until_healthy(PATIENCE_S)
+        return max(lags)
+
     def move_a_range(self) -> None:
         chunk = next(self.client.config.chunks.find({"ns": f"{DATABASE}.invoices", "shard": "g0"}))
         self.client.admin.command("moveRange", chunk["ns"], min=chunk["min"], max=chunk["max"], toShard="g1")
@@ -131,6 +140,7 @@ class Drill:
                 report["lag_under_kills_s"] = max(lag, self.kill_in_turn("g1", "router-1"))
                 job.send_signal(signal.SIGINT)
                 until_said(job, log, "Paused")
+                report["lag_under_hangs_s"] = self.hang_each_router()
                 second = self.delete_the_invoices()
             report["restore_s"] = self.restore(second, "--drop")
             output = job.communicate(b"\n")[0].decode()
@@ -138,7 +148,7 @@ class Drill:
         renames = [f"--rename={DATABASE}.{name}=amid.{name}" for name in COLLECTIONS]
         self.restore(f"{amid.time},{amid.inc}", f"--collection={DATABASE}.*", *renames)
         require(digests(self.client.amid) == expected, "a time amid the load came back otherwise than it was read")
-        require(report["calm_lag_s"] <= LOSS_MAX_S, f"the archive fell behind: {report}")
+        require(all(lag <= LOSS_MAX_S for name, lag in report.items() if "lag" in name), f"the archive fell behind: {report}")
         size = sum(file.stat().st_size for file in self.archive.rglob("*"))
         return {"ok": True, **report, "archive_mib": size >> 20, "job": json.loads(output)}
 
