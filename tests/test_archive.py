@@ -185,11 +185,21 @@ def test_a_base_has_what_an_out_had_half_written(source, target, tmp_path):
     with old.router(0) as writer, old.router(1) as client, ThreadPoolExecutor() as pool:
         client.shop.seed.insert_one({})
         router = old.process("router-0")["pid"]
-        with client.watch([{"$match": {"operationType": "insert"}}]) as stream:
-            output = pool.submit(writer.shop.seed.aggregate, pipeline)
-            next(stream)
-            os.kill(router, signal.SIGSTOP)
+
+        def stop_half_way():
+            with client.watch([{"$match": {"operationType": "insert"}}], batch_size=1) as stream:
+                output = pool.submit(writer.shop.seed.aggregate, pipeline)
+                temporary = client.shop[next(stream)["ns"]["coll"]]
+                os.kill(router, signal.SIGSTOP)
+            if 0 < temporary.count_documents({}) < 100_000:
+                return output
+            # The signal came too late, so there is nothing to test yet.
+            os.kill(router, signal.SIGCONT)
+            output.result()
+            client.shop.report.drop()
+
         try:
+            output = eventually(stop_half_way, "a $out is stopped half way")
             with following(f"mongodb://127.0.0.1:{old.ports[1]}/", tmp_path):
                 assert "report" not in client.shop.list_collection_names()
                 during = now(client)

@@ -44,8 +44,13 @@ def members(cluster):
 
 def roles(cluster):
     """The primary and then the backups, once all three are well."""
-    eventually(lambda: sorted(it["state"] for it in members(cluster)) == ["backup", "backup", "primary"], "g0 is well")
-    return sorted(members(cluster), key=lambda member: member["state"] != "primary")
+
+    def listed_if_well():
+        # The same listing is checked and returned, since in the next a member may be too slow to answer.
+        listed = sorted(members(cluster), key=lambda member: member["state"] != "primary")
+        return [it["state"] for it in listed] == ["primary", "backup", "backup"] and listed
+
+    return eventually(listed_if_well, "g0 is well")
 
 
 def kill(cluster, *nodes):
