@@ -50,6 +50,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Change streams](change-streams.md) | 2027-01-08 | current |
 | [Continuous backup](continuous-backup.md) | 2027-01-08 | current |
 | [Control without a restart, and the last day](live-control.md) | 2027-01-08 | current |
+| [Dating a commit for a restore](dating-a-commit.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
 | [Preferring a zone for primaries](preferring-a-zone.md) | 2027-01-08 | current |
 | [Restoring at scale](restoring-at-scale.md) | 2027-01-08 | current |

@@ -94,6 +94,7 @@ Checks and hunts, and the tools that they used.
 | [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | record |
 | [The suites on a crowded machine, after groups of five](suites-on-a-crowded-machine.md) | 2027-01-08 | record |
 | [Two hours of faults, after moves learnt to keep their progress](hours-of-faults-after-the-drain-fix.md) | 2027-01-08 | record |
+| [Archives under hung routers, and what the last check had left](archives-under-hangs.md) | 2027-01-09 | record |
 
 ## Transactions
 
