@@ -24,7 +24,7 @@ that names the first field, for which no one place will do; that was noticed on 
 
 **What failed.** A seventh of `export`'s profile is the router's page faults, but telling the allocator never to give memory back gained nothing beyond the noise.
 
-**What is left.**
+**What was left.**
 
 | Kind | Over MongoDB | Cause |
 |---|--:|---|
@@ -33,3 +33,25 @@ that names the first field, for which no one place will do; that was noticed on 
 | Views | 1.4 to 2.5 | The catalog is read before the collection, and again after it |
 | `export`, `covered` | 2.4, 1.8 | The group, the router and the client take turns, since no page is read ahead |
 | `graph_down`, `lookup_many` | 2.3, 1.8 | A round of probes, and then a round trip for each level or batch |
+
+**Measured again at `70832af7`.** A wildcard index now gives its order, and [`$sample` was corrected](../reviews/reads-beside-zones-and-folds.md). The other causes above are as they were, so a change in their ratios is noise, or comes from elsewhere.
+One run of each system had the same build profile and data, on 16 cores of a shared machine at a load of 4 to 7. Every answer agreed.
+
+The mean was 0.62 for the same 76 kinds, 0.60 for all 104 kinds of read, and 0.62 with the 31 that write. **The target of no kind above 1.5 is missed.** These are the reads above it, and the wildcard page, in ms:
+
+| Kind | Waybill | MongoDB | Ratio |
+|---|--:|--:|--:|
+| `sample` | 1.94 | 0.456 | 4.26 |
+| `list_collections` | 2.17 | 0.782 | 2.77 |
+| `tpcc_stock_level` | 165 | 71.5 | 2.31 |
+| `graph_down` | 2.55 | 1.29 | 1.97 |
+| `export` | 301 | 167 | 1.80 |
+| `list_indexes` | 0.352 | 0.198 | 1.78 |
+| `page_common_filter` | 1.97 | 1.14 | 1.73 |
+| `ycsb_c` | 123 | 74.6 | 1.65 |
+| `count_estimated` | 0.325 | 0.198 | 1.64 |
+| `array_value_and_range` | 4.15 | 2.62 | 1.59 |
+| `view_by_renamed_field` | 0.919 | 0.598 | 1.54 |
+| `wildcard_page` | 0.442 | 0.564 | 0.78 |
+
+Four that write are above it too: `ycsb_e` 1.99, `geo_insert` 1.71, `tpcc_new_order` 1.54 and `collated_insert` 1.52.
