@@ -301,7 +301,8 @@ def test_a_clustered_index_keeps_its_name(db, options):
     assert list(orders.find(hint="by id")) == [{"_id": 1}, {"_id": 2}]
 
 
-@pytest.mark.parametrize("options", [{}, {"collation": {"locale": "en", "strength": 2}}])
+# MongoDB calls its own listing a bad specification if that has a collation.
+@pytest.mark.parametrize("options", [{}, pytest.param({"collation": {"locale": "en", "strength": 2}}, marks=pytest.mark.waybill_only)])
 def test_a_clustered_index_can_be_asked_for_as_it_is_listed(db, options):
     orders = db.create_collection("orders", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "by id"}, **options)
     listed = list(orders.list_indexes())
