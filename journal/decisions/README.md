@@ -150,6 +150,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
 | [Boxing the rare variants of requests and replies](smaller-messages.md) | 2027-01-08 | current |
 | [Caching sessions under a backlog](sessions-under-a-backlog.md) | 2027-01-08 | current |
+| [Calling workers in only when turns are long: not yet shipped](workers-for-long-turns.md) | 2027-01-08 | current |
 | [Holding a group's entries apart: rejected](holding-entries-apart.md) | 2027-01-08 | current |
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |

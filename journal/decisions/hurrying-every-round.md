@@ -43,4 +43,25 @@ So a light load's median falls by a quarter for 12% fewer writes per CPU-second,
 So it may do harm where processors are scarce.
 
 **[On a quiet host](../measurements/short-runs-of-b783262a.md#without-hurrying-every-round) it cost five groups 15 to 16% of their writes per CPU-second, and left the median move as it was.** One group with 128 clients made 1 to 37% more writes with it.
-That was on loopback, where an entry in flight is soon back. The simulator's gain, at round trips of 1 ms, is still unconfirmed, and the rule should go unless a real network shows it.
+That was on loopback, where an entry in flight is soon back.
+
+## Which half of it helps
+
+Four ways were then timed with every node and router held apart. The measured round trip was 1.3 to 1.5 ms.
+These are five groups through the Go driver, for 4 s, three times in turn, with `make quick`'s build on 32 AMD EPYC cores. A star marks a run in which the host took over 8% of the CPU time.
+
+| | Not hurried | At once, to both backups (ships) | At once, to one | To one, skipping only the rest after an entry |
+|---|--:|--:|--:|--:|
+| **Apart, 5,835/s, even items.** Median move, ms | 29.6, 31.1, 31.0 | 23.6, 23.4, 23.2 | 22.1, 24.4, 23.6 | 25.1, 25.7, 30.8* |
+| Its p99 | 43, 48, 53 | 48, 42, 45 | 43, 48, 44 | 47, 50, 53* |
+| Writes per CPU-second | 943, 1,070, 989 | 719, 702, 690 | 795, 752, 756 | 925, 880, 907* |
+| **With the busiest item.** Its own p99, ms | 389, 864, 672 | 508, 385, 206 | 344, 344, 1,810* | 1,425, 1,491, 342 |
+| **Loopback, 2,000/s.** Median move, ms | 8.7, 8.7, 8.8 | 8.3, 8.7, 9.0 | 8.0, 8.9, 8.1 | 8.7, 9.0, 9.3 |
+| Writes per CPU-second | 512, 504, 502 | 477, 448, 449 | 519, 485, 483 | 526, 507, 493 |
+| **Loopback, flat out.** Backups' µs a write | 103, 104, 101 | 166, 182, 183 | 120, 132, 140* | 113, 124, 117 |
+| Writes per CPU-second | 950, 1,014, 1,122 | 878, 841, 846 | 917, 866, 934* | 932, 904, 911 |
+
+**The simulator was right, so the rule stays:** on a network, hurrying takes a quarter off the median. All of that comes from not waiting. Sending only a queue's entries to both backups keeps it, and does 8% more writes per CPU-second.
+**That is the best of the four, but it has not shipped:** `539d8fdc` was ready too late for the release's last check. `a08e156c` has all four.
+
+The last column is cheaper still, but the busiest item was far slower in two of its three runs. Hurrying only under a light load was not built, since the gain that matters is at the peak.
