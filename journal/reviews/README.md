@@ -96,6 +96,7 @@ Checks and hunts, and the tools that they used.
 | [The suites on a crowded machine, after groups of five](suites-on-a-crowded-machine.md) | 2027-01-08 | record |
 | [Two hours of faults, after moves learnt to keep their progress](hours-of-faults-after-the-drain-fix.md) | 2027-01-08 | record |
 | [Archives under hung routers, and what the last check had left](archives-under-hangs.md) | 2027-01-09 | record |
+| [The last hour of faults, which failed](the-last-hour-of-faults.md) | 2027-01-09 | record |
 
 ## Transactions
 
