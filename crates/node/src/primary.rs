@@ -73,8 +73,8 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
-        let is_hurried = self.shard.holds_up_others()
-            || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
+        let has_queue = self.shard.holds_up_others();
+        let is_hurried = has_queue || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }
@@ -84,7 +84,8 @@ impl Primary {
         {
             let round = self.pace.is_brisk().then(|| self.shard.take_confirmation()).flatten();
             let (operations, proposed) = (Batch::operations(&entry), now.instant);
-            if is_hurried {
+            // Waking the second backup for every transaction's entries costs CPU, and does not shorten their median.
+            if has_queue {
                 replica.hurry_next_entry();
             }
             self.in_flight.push_back(Proposal { index: replica.propose(entry), number, operations, proposed, round });
