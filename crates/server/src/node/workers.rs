@@ -49,6 +49,7 @@ struct Load {
     is_high: bool,
     /// When the window began, and the time that workers had worked by then.
     window: (Instant, Duration),
+    turns: u32,
     processor: ProcessorShare,
 }
 
@@ -61,6 +62,7 @@ impl Workers {
             load: Load {
                 high_from,
                 is_high: false,
+                turns: 0,
                 window: (Instant::now(), Duration::ZERO),
                 processor: ProcessorShare::start(),
             },
@@ -75,11 +77,13 @@ impl Workers {
     /// Whether requests should be drafted. Ask at each turn, on the node's own thread.
     pub(super) fn are_wanted(&mut self, now: Instant) -> bool {
         let Load { high_from, is_high, window: (began, worked_before), .. } = self.load;
+        self.load.turns += 1;
         if now >= began + LOAD_WINDOW {
             let (own, worked) = (self.load.processor.measure(), self.short.time_worked());
             let used = own.running + (worked - worked_before).div_duration_f64(now - began);
-            let least = if is_high { high_from * RELEASE_SHARE } else { high_from };
-            self.load.is_high = used >= least * (1.0 - own.queued);
+            let least = if is_high { high_from * tried("STAY").unwrap_or(RELEASE_SHARE) } else { high_from };
+            let turn_us = own.running * (now - began).as_micros() as f64 / f64::from(std::mem::take(&mut self.load.turns));
+            self.load.is_high = used >= least * (1.0 - own.queued) && (is_high || turn_us >= tried("TURN").unwrap_or(0.0));
             self.load.window = (now, worked);
         }
         self.load.is_high && self.threads > 0
@@ -135,6 +139,10 @@ impl Workers {
     pub(super) fn await_overdue(&self, now: Instant) {
         [&self.short, &self.long].into_iter().for_each(|pool| pool.await_overdue(now, PATIENCE));
     }
+}
+
+fn tried(name: &str) -> Option<f64> {
+    std::env::var(name).ok()?.parse().ok()
 }
 
 impl InProgress {
