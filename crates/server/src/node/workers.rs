@@ -25,6 +25,10 @@ const QUEUED_SHARE_MAX: f64 = 0.1;
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
 /// Of the load at which workers are called in. Beneath this they are let go.
 const RELEASE_SHARE: f64 = 0.85;
+/// A busy thread whose turns are shorter than this is not full: more requests would only make fuller, cheaper turns.
+const FULL_TURN: Duration = Duration::from_micros(400);
+/// Workers shorten its turns and add to the load, so with short turns they are kept only for this much more of it.
+const SHORT_TURNS_SHARE: f64 = 1.2;
 
 pub(super) struct Workers {
     threads: usize,
@@ -76,15 +80,14 @@ impl Workers {
 
     /// Whether requests should be drafted. Ask at each turn, on the node's own thread.
     pub(super) fn are_wanted(&mut self, now: Instant) -> bool {
-        let Load { high_from, is_high, window: (began, worked_before), .. } = self.load;
+        let (began, worked_before) = self.load.window;
         self.load.turns += 1;
         if now >= began + LOAD_WINDOW {
             let (own, worked) = (self.load.processor.measure(), self.short.time_worked());
             let used = own.running + (worked - worked_before).div_duration_f64(now - began);
-            let least = if is_high { high_from * tried("STAY").unwrap_or(RELEASE_SHARE) } else { high_from };
-            let turn_us = own.running * (now - began).as_micros() as f64 / f64::from(std::mem::take(&mut self.load.turns));
-            self.load.is_high = used >= least * (1.0 - own.queued) && (is_high || turn_us >= tried("TURN").unwrap_or(0.0));
-            self.load.window = (now, worked);
+            let mean_turn = (now - began).mul_f64(own.running) / self.load.turns;
+            self.load.is_high = used >= self.load.threshold(mean_turn) * (1.0 - own.queued);
+            (self.load.window, self.load.turns) = ((now, worked), 0);
         }
         self.load.is_high && self.threads > 0
     }
@@ -141,8 +144,14 @@ impl Workers {
     }
 }
 
-fn tried(name: &str) -> Option<f64> {
-    std::env::var(name).ok()?.parse().ok()
+impl Load {
+    fn threshold(&self, mean_turn: Duration) -> f64 {
+        match (mean_turn >= FULL_TURN, self.is_high) {
+            (false, _) => self.high_from * SHORT_TURNS_SHARE,
+            (true, false) => self.high_from,
+            (true, true) => self.high_from * RELEASE_SHARE,
+        }
+    }
 }
 
 impl InProgress {
@@ -160,6 +169,14 @@ impl InProgress {
 }
 
 #[test]
+fn one_thread_calls_workers_in_only_if_its_turns_are_long() {
+    let poll = mio::Poll::new().unwrap();
+    let load = Workers::new(&Settings::default(), Mailbox::register(poll.registry()).unwrap().0).load;
+    assert!(load.threshold(FULL_TURN / 2) > 1.0);
+    assert!(load.threshold(FULL_TURN) < 1.0);
+}
+
+#[test]
 fn a_thread_that_never_rests_calls_workers_in_though_it_shares_its_processor() {
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
@@ -174,6 +191,8 @@ fn a_thread_that_never_rests_calls_workers_in_though_it_shares_its_processor() {
     let watched = Arc::downgrade(&running);
     std::thread::spawn(move || while watched.strong_count() > 0 {});
     while !workers.are_wanted(Instant::now()) {
-        assert!(Instant::now() < until);
+        let began = Instant::now();
+        assert!(began < until);
+        while began.elapsed() < LOAD_WINDOW {}
     }
 }
