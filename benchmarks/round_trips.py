@@ -20,10 +20,12 @@ from drills.cluster import Cluster, Process, between
 
 # Each way. Waking up and crossing the device make up the rest of the millisecond.
 HOLD_S = 0.00042
+# Likewise for the quarter of a millisecond within a zone.
+ZONE_HOLD_S = 0.000045
 
 
 @contextlib.contextmanager
-def one_millisecond_apart(cluster: Cluster, with_routers: bool = False) -> Iterator[list[float]]:
+def one_millisecond_apart(cluster: Cluster, with_routers: bool = False, router_hold_s: float = HOLD_S) -> Iterator[list[float]]:
     """Yields a list that fills with round trips measured between two members' addresses, in milliseconds."""
     nodes, routers, paths = [process for process in cluster.status() if process.group], cluster.routers(), []
     for group in sorted({node.group for node in nodes}):
@@ -33,7 +35,8 @@ def one_millisecond_apart(cluster: Cluster, with_routers: bool = False) -> Itera
         rules = []
         for senders, receivers in paths:
             tap, name = stack.enter_context(tap_device())
-            line = multiprocessing.get_context("fork").Process(target=_hold_and_return, args=(tap,), daemon=True)
+            hold_s = HOLD_S if senders is receivers else router_hold_s
+            line = multiprocessing.get_context("fork").Process(target=_hold_and_return, args=(tap, hold_s), daemon=True)
             line.start()
             stack.callback(line.join)
             stack.callback(line.kill)
@@ -42,14 +45,14 @@ def one_millisecond_apart(cluster: Cluster, with_routers: bool = False) -> Itera
         yield stack.enter_context(_probing(*cluster.members("g0")[:2]))
 
 
-def _hold_and_return(tap: int) -> None:
+def _hold_and_return(tap: int, hold_s: float) -> None:
     Path("/proc/self/timerslack_ns").write_text("1")
     held: collections.deque[tuple[float, bytes]] = collections.deque()
     while True:
         if select.select([tap], [], [], max(0, held[0][0] - time.monotonic()) if held else None)[0]:
             frame = os.read(tap, 1 << 17)
             if frame[12:14] == IPV4:
-                held.append((time.monotonic() + HOLD_S, frame))
+                held.append((time.monotonic() + hold_s, frame))
         while held and held[0][0] <= time.monotonic():
             os.write(tap, TAP_ADDRESS + held.popleft()[1][6:])
 
