@@ -73,8 +73,16 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
-        let is_hurried = self.shard.holds_up_others()
-            || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
+        static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("HURRY").unwrap_or_default());
+        let (is_queue, is_round) = (self.shard.holds_up_others(), self.shard.holds_up_a_transaction());
+        let is_rationed = is_round && self.pace.has_ration_to_spare(now.instant);
+        let (is_early, to_both) = match MODE.as_str() {
+            "off" => (false, false),
+            "early" => (is_rationed, false),
+            "idle" => (is_rationed && self.in_flight.is_empty(), false),
+            _ => (is_rationed, is_rationed),
+        };
+        let is_hurried = is_queue || is_early;
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }
@@ -84,7 +92,7 @@ impl Primary {
         {
             let round = self.pace.is_brisk().then(|| self.shard.take_confirmation()).flatten();
             let (operations, proposed) = (Batch::operations(&entry), now.instant);
-            if is_hurried {
+            if is_queue || to_both {
                 replica.hurry_next_entry();
             }
             self.in_flight.push_back(Proposal { index: replica.propose(entry), number, operations, proposed, round });
