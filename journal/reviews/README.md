@@ -91,6 +91,7 @@ Checks and hunts, and the tools that they used.
 | [Every fixed bug's script, after the restructuring](scripts-after-the-restructuring.md) | 2027-01-08 | record |
 | [Every promise, with archives, folded deltas and groups of five](promises-with-archives-folds-and-five.md) | 2027-01-08 | record |
 | [The last check after the new commit path](last-check-after-the-new-commit-path.md) | 2027-01-08 | record |
+| [The last list of bugs, and the waits that remain](known-bugs-at-the-end.md) | 2027-01-08 | record |
 | [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | record |
 | [The suites on a crowded machine, after groups of five](suites-on-a-crowded-machine.md) | 2027-01-08 | record |
 | [Two hours of faults, after moves learnt to keep their progress](hours-of-faults-after-the-drain-fix.md) | 2027-01-08 | record |

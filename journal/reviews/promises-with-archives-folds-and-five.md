@@ -54,6 +54,6 @@ Of those five, **two showed**: `relay_drops_large_messages` (one client waited 3
 Three could not tell: `prepared_transactions_depose_every_successor`, `one_decision_deposes_every_primary` and `slow_statement_is_wounded_for_ever`.
 
 **`relay_drops_large_messages` showed again**, at a load of about 50: two clients of 100 waited just over 10 s, in rounds of 2.6 s. Nothing was dropped.
-One run on a build from before these changes passed, with a longest wait of 5 s. So it may be a regression. **The cause is not known.**
+One run on a build from before these changes passed, with a longest wait of 5 s. It is a regression, which was [traced later](known-bugs-at-the-end.md).
 
 It was a mistake to run these drills beside the promises and CI: they made much of the load, and all three long stalls fell within `long-partition`.
