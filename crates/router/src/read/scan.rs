@@ -5,7 +5,6 @@
 //! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
 
 mod current;
-mod join;
 mod locking;
 mod stranded;
 
@@ -19,7 +18,6 @@ use waybill_protocol::{
     BackupRead, Document, GroupId, LocationHintKey, Page, Query, Read, ReadIndex, ReadTime, Rule, Timestamp, Yield,
 };
 
-use self::join::all_unless_any_fails;
 use self::stranded::Asks;
 use super::buffer::Buffer;
 use super::narrow::{Candidates, Narrowing};
@@ -28,6 +26,7 @@ use super::trim;
 use crate::error::{Cause, Fault};
 use crate::operation::{Loan, Operation};
 use crate::routing::OR_MOVED_TOO_OFTEN;
+use crate::runtime::try_join_all;
 use crate::transaction::{Limit, Pin};
 
 const PAGE_DOCUMENTS: u32 = 1000;
@@ -516,8 +515,7 @@ impl Scan {
 
     async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
         let asks = Asks::default();
-        let read =
-            || all_unless_any_fails(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
+        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
         self.outlast_outages(operation, places, time, &asks, read).await
     }
 
