@@ -462,7 +462,10 @@ impl Transactions {
         let record = Record {
             participant_list: (&prepared.participant_list).into(),
             prepared_at,
-            stage: Stage::Prepared(prepare),
+            stage: match &prepared.pinned_keys {
+                Some(keys) => Stage::PreparedWithPinnedKeys(prepare, keys.clone()),
+                None => Stage::Prepared(prepare),
+            },
         };
         log.append_record(&keys::prepared(prepared_at), &record);
         if !shares.is_empty() {
