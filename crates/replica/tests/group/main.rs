@@ -16,3 +16,4 @@ mod resync;
 mod room;
 mod rot;
 mod unwell;
+mod walk;
