@@ -23,6 +23,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
+| [Check of late syncs and lost disks](check-of-late-syncs-and-lost-disks.md) | 2027-01-08 | record |
 | [Check of the model of five](check-of-the-model-of-five.md) | 2027-01-08 | record |
 
 ## Sharding
