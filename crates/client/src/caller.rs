@@ -32,6 +32,10 @@ impl Deployment {
         Ok(crate::uri::Uri::parse(uri)?.hosts)
     }
 
+    pub fn database_in(uri: &str) -> anyhow::Result<Option<crate::UriDatabase>> {
+        Ok(crate::uri::Uri::parse(uri)?.database)
+    }
+
     pub fn is_sharded(&self) -> bool {
         self.0.is_sharded
     }

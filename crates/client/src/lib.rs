@@ -26,6 +26,7 @@ pub use pool::Pool;
 pub use session::{ClusterTime, Command, ReadConcern, Session};
 pub use topology::{NoServer, Topology};
 pub use transaction::{BodyFailure, Outcome};
+pub use uri::UriDatabase;
 pub use writer::{Sequence, Writer};
 
 /// Runs one command on `admin`, for a tool that needs no more.

@@ -2,6 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 
+const ESCAPES: &str = "in a password, write / as %2F and ? as %3F";
+
 pub(crate) struct Uri {
     /// Each as `host:port`.
     pub(crate) hosts: Vec<String>,
@@ -10,8 +12,16 @@ pub(crate) struct Uri {
     pub(crate) user: Option<String>,
     pub(crate) password: Option<String>,
     pub(crate) auth_source: String,
+    pub(crate) database: Option<UriDatabase>,
     /// Present if TLS is to be used.
     pub(crate) ca_file: Option<String>,
+}
+
+/// The one that follows a connection string's hosts.
+pub struct UriDatabase {
+    pub name: String,
+    /// The user is looked up there, which may be all that it was named for.
+    pub is_for_login: bool,
 }
 
 impl Uri {
@@ -20,17 +30,28 @@ impl Uri {
         let rest = text.strip_prefix("mongodb://").context("--uri must begin with mongodb://")?;
         let (rest, options) = rest.split_once('?').unwrap_or((rest, ""));
         let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));
+        // Parts of the password would be taken for a host or an option, and quoted in messages.
+        let mut names = options.split('&').filter_map(|option| option.split('=').next()).chain([database]);
+        ensure!(!names.any(|name| name.contains('@')), "--uri has an @ after its hosts; {ESCAPES}");
         let (login, authority) = authority.rsplit_once('@').map_or((None, authority), |(it, rest)| (Some(it), rest));
         let mut login = login.into_iter().flat_map(|login| login.splitn(2, ':')).map(decode);
         let (user, password) = (login.next().transpose()?, login.next().transpose()?);
+        let hosts = authority.split(',').map(|host| {
+            ensure!(!host.is_empty(), "--uri has an empty host name");
+            let has_port = host.contains(':') && !host.ends_with(']');
+            let is_port = |port: &str| port.parse::<u16>().is_ok();
+            ensure!(!has_port || host.rsplit(':').next().is_some_and(is_port), "--uri has a bad port; {ESCAPES}");
+            Ok(if has_port { host.to_owned() } else { format!("{host}:27017") })
+        });
+        let hosts = hosts.collect::<Result<_, _>>()?;
 
         let (mut direct, mut wants_tls, mut ca_file) = (false, false, None);
-        let mut auth_source = decode(if database.is_empty() { "admin" } else { database })?;
+        let (database, mut auth_source) = (Some(decode(database)?).filter(|name| !name.is_empty()), None);
         for (name, value) in options.split('&').filter_map(|option| option.split_once('=')) {
             match (name.to_lowercase().as_str(), value.to_lowercase().as_str()) {
                 ("tls" | "ssl", "true") => wants_tls = true,
                 ("tlscafile", _) => ca_file = Some(decode(value)?),
-                ("authsource", _) => auth_source = decode(value)?,
+                ("authsource", _) => auth_source = Some(decode(value)?),
                 ("directconnection", "true") => direct = true,
                 ("authmechanism", "scram-sha-256") | (_, "false") => {}
                 ("loadbalanced" | "authmechanism", _) => bail!("{name}={value} is not supported"),
@@ -39,12 +60,10 @@ impl Uri {
             }
         }
         ensure!(!wants_tls || ca_file.is_some(), "with tls=true, name the cluster's authority with tlsCAFile");
-        let hosts = authority.split(',').map(|host| {
-            ensure!(!host.is_empty(), "--uri has an empty host name");
-            let has_port = host.contains(':') && !host.ends_with(']');
-            Ok(if has_port { host.to_owned() } else { format!("{host}:27017") })
-        });
-        Ok(Self { hosts: hosts.collect::<Result<_, _>>()?, direct, user, password, auth_source, ca_file })
+        let is_for_login = user.is_some() && auth_source.is_none();
+        let auth_source = auth_source.or_else(|| database.clone()).unwrap_or_else(|| "admin".into());
+        let database = database.map(|name| UriDatabase { name, is_for_login });
+        Ok(Self { hosts, direct, user, password, auth_source, database, ca_file })
     }
 }
 
@@ -68,6 +87,15 @@ mod tests {
         let uri = Uri::parse("mongodb://a%40b:p%3Aw@h/shop?tls=true&tlsCAFile=/Ca.pem").unwrap();
         assert_eq!((uri.user.unwrap(), uri.password.unwrap()), ("a@b".into(), "p:w".into()));
         assert_eq!((uri.auth_source, uri.ca_file.unwrap()), ("shop".into(), "/Ca.pem".into()));
+    }
+
+    #[test]
+    fn no_part_of_an_unescaped_password_is_used_or_shown() {
+        for password in ["top/secret", "top?secret", "123/secret", "top?tlsSecret=1", "123?secret", "a@top/secret"] {
+            let error = Uri::parse(&format!("mongodb://ada:{password}@host/")).err().expect(password).to_string();
+            assert!(error.ends_with(ESCAPES), "{error}");
+        }
+        assert!(Uri::parse("mongodb://ada:p@ss@host/?appName=me@home").is_ok());
     }
 
     #[test]
