@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_client::{Caller, Deployment, NoServer};
+use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
 
 use crate::definition::list_names;
@@ -46,6 +46,9 @@ pub(crate) struct Client {
     cluster_time: Option<RawDocumentBuf>,
     /// What its changes carry. MongoDB has no such thing.
     permit: Option<RawDocumentBuf>,
+    /// How many losses of groups the cluster had accepted when it gave that permit.
+    losses: Option<i64>,
+    stops_at_losses: bool,
     /// See `only_while`.
     needed: Vec<String>,
     pub(crate) is_sharded: bool,
@@ -85,6 +88,10 @@ impl Target {
         Self { uri: uri.into() }
     }
 
+    pub(crate) fn database(&self) -> Result<Option<UriDatabase>> {
+        Deployment::database_in(&self.uri)
+    }
+
     pub(crate) fn connect(&self) -> Result<Deployment> {
         let login = self.uri.trim_start_matches("mongodb://").split('/').next().and_then(|it| it.rsplit_once('@'));
         if login.is_some_and(|(login, _)| login.contains(':')) && std::env::args().any(|it| it.ends_with(&self.uri)) {
@@ -116,6 +123,8 @@ impl Client {
             writes: 0,
             cluster_time: None,
             permit: None,
+            losses: None,
+            stops_at_losses: false,
             needed: Vec::new(),
             is_sharded: deployment.is_sharded(),
             reply_limit: REPLY_LIMIT,
@@ -154,6 +163,12 @@ impl Client {
         self.take_permit(database, &rawdoc! {"getPermit": 1})
     }
 
+    /// If so, it gets no further permit once a group's loss has been accepted, which voids the one that it has. So its
+    /// changes fail from then on, as does `join_changes`.
+    pub(crate) fn stop_at_losses(&mut self, stops: bool) {
+        self.stops_at_losses = stops;
+    }
+
     /// Revokes the database's permit, and stops `changes` if any of these collections of it has gone. So a rival that takes one
     /// away, and then calls this, knows that no more of them will begin.
     pub(crate) fn only_while(
@@ -172,7 +187,14 @@ impl Client {
     fn take_permit(&mut self, database: &str, request: &RawDocument) -> Result<()> {
         self.permit = match self.run(database, request) {
             Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => None,
-            reply => Some(reply?.get_document("permit")?.to_owned()),
+            reply => {
+                let reply = reply?;
+                let losses = reply.get_i64("losses").ok();
+                let has_lost = self.losses.zip(losses).is_some_and(|(before, now)| before != now);
+                ensure!(!self.stops_at_losses || !has_lost, "a group was lost meanwhile, with what it had been given");
+                self.losses = losses.or(self.losses);
+                Some(reply.get_document("permit")?.to_owned())
+            }
         };
         if !self.needed.is_empty() {
             let names = BTreeSet::from_iter(list_names(self, database)?);

@@ -7,9 +7,11 @@
 //! that passed the check in time competes with the repeat for one revision, and does nothing once the repeat has won.
 //! A write of documents checks it once it has found its collection, so it never reaches one that was made afterwards.
 //! A change that is cut short is left as if its router had died. Any tool may revoke, and others just ask again.
+//!
+//! Accepting a group's loss voids every permit, since what a tool has loaded so far may have gone with it.
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_catalog::SystemCollection;
+use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 
 use super::Routing;
@@ -18,7 +20,15 @@ use crate::error::{Cause, Result};
 #[derive(Clone, Debug)]
 pub struct Permit {
     pub database: String,
+    /// The cluster's losses in its upper half, and the database's revocations in the lower.
     pub number: u64,
+}
+
+impl Permit {
+    /// How many had been accepted when it was given.
+    pub fn losses(&self) -> u64 {
+        self.number >> 32
+    }
 }
 
 impl Routing {
@@ -39,7 +49,11 @@ impl Routing {
 
     pub(crate) async fn permit_number(&self, database: &str) -> Result<u64, Cause> {
         let found = self.read_catalog(SystemCollection::Counters, counter_of(database)).await?;
-        Ok(found.first().map_or(Ok(0), |counter| trusted(counter).get_i64("used"))? as u64)
+        let mut number = found.first().map_or(Ok(0), |counter| trusted(counter).get_i64("used"))? as u64;
+        for group in self.read_catalog(SystemCollection::Groups, rawdoc! { "losses": { "$gt": 0 } }).await? {
+            number += u64::from(GroupEntry::from_document(trusted(&group))?.losses) << 32;
+        }
+        Ok(number)
     }
 }
 

@@ -6,7 +6,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 use waybill_catalog::{STAGING_DATABASE, database_of};
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Operation, Result, SnapshotPage};
+use waybill_router::{CollectionInfo, Operation, Permit, Result, SnapshotPage};
 
 use super::reads::listing_cursor_option;
 use crate::call::{Call, check_database};
@@ -239,7 +239,8 @@ pub(super) async fn get_permit(call: &mut Call<'_>, operation: &mut Operation) -
     if fences {
         operation.fence_changes(call.database).await?;
     }
-    let permit = rawdoc! { "db": call.database, "number": operation.permit_number(call.database).await? as i64 };
-    call.reply.document("permit", permit.as_bytes());
+    let permit = Permit { database: call.database.to_owned(), number: operation.permit_number(call.database).await? };
+    call.reply.document("permit", rawdoc! { "db": call.database, "number": permit.number as i64 }.as_bytes());
+    call.reply.long("losses", permit.losses() as i64);
     Ok(())
 }
