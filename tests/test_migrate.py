@@ -9,10 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import ObjectId
-from harness import Cluster, eventually, locate
+from harness import Cluster, eventually, locate, shard
 from pymongo import MongoClient
 from pymongo.collection import Collection
-from tools import awkward_documents, contents, definition, started, wait_for, waybill
+from test_runbooks import losing
+from tools import awkward_documents, contents, definition, finish, relay, started, wait_for, waybill
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +33,9 @@ class Migration:
         with started(*self.flags) as process:
             wait_for(process, "Following")
             yield process
+
+    def go_through(self, uri, side="--to"):
+        self.flags[self.flags.index(side) + 1] = uri
 
     def cut_over(self, *flags, succeeds=True):
         return waybill(*self.flags, "--cut-over", *flags, succeeds=succeeds)
@@ -130,9 +134,10 @@ def test_expiry_starts_at_the_cut_over_and_nothing_is_copied_after_it(migration)
         assert "stop it first" in migration.cut_over(succeeds=False)
     migration.cut_over("--counts-only")
     migration.check()
+    migration.cut_over()
     migration.old.scans.delete_many({})
     assert "has been cut over" in waybill(*migration.flags, succeeds=False)
-    migration.cut_over()
+    assert "has since changed" in migration.cut_over(succeeds=False)
     assert migration.new.scans.count_documents({}) == 1
 
 
@@ -262,3 +267,129 @@ def test_documents_stay_in_their_zones(migration):
     migration.cut_over()
     migration.check()
     assert locate(new.pallets, [{"site": 1}, {"site": 4}]) == ["g2", "g1"]
+
+
+def is_comparison(command, name):
+    return command.get("find") == name and "filter" not in command
+
+
+@pytest.mark.parametrize("change", ["zones", "index", "collection", "index of the target"])
+def test_a_change_during_the_comparison_is_not_called_done(pair, migration, change):
+    old, new = migration.old, migration.new
+    for side in old, new:
+        side.client.admin.command("addShardToZone", "g0", zone=old.name)
+    old.client.admin.command("shardCollection", old.pallets.full_name, key={"site": 1})
+    old.pallets.insert_many({"site": n % 9} for n in range(90))
+    bounds = {"min": {"site": 0}, "max": {"site": 3}, "zone": old.name}
+    changes = {
+        "zones": lambda: old.client.admin.command("updateZoneKeyRange", old.pallets.full_name, **bounds),
+        "index": lambda: old.pallets.create_index("n"),
+        "collection": lambda: old.later.insert_one({}),
+        "index of the target": lambda: new.pallets.create_index(["site", "_id"], unique=True),
+    }
+    with relay(pair[1], lambda _, command, frame: is_comparison(command, "pallets") and changes.pop(change, bool)() and False) as uri:
+        migration.go_through(uri)
+        assert "again" in migration.cut_over(succeeds=False)
+        migration.cut_over()
+    migration.check()
+
+
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_a_cut_over_that_has_started_expiry_can_still_resume(pair, migration, is_killed):
+    old, new, reached, may_go_on = migration.old, migration.new, threading.Event(), threading.Event()
+    for name in "ab":
+        old[name].create_index("at", expireAfterSeconds=3600)
+        old[name].insert_one({})
+
+    def hold(_name, command, _frame):
+        if command.get("collMod") == "b" and not reached.is_set():
+            reached.set()
+            return may_go_on.wait() and is_killed
+
+    with relay(pair[1], hold) as uri:
+        migration.go_through(uri)
+        with started(*migration.flags, "--cut-over") as process:
+            eventually(reached.is_set, "expiry has started")
+            # As its expiry may.
+            new.a.delete_many({})
+            old.invoices.insert_one({})
+            if not is_killed:
+                may_go_on.set()
+                assert "still changing" in finish(process, succeeds=False)
+        may_go_on.set()
+        with migration.following():
+            assert "expireAfterSeconds" not in new.a.index_information()["at_1"]
+        migration.cut_over()
+    migration.check()
+
+
+def test_the_sources_changes_are_read_throughout_the_comparison(pair, migration):
+    """Or the source would forget the cursor during a long one."""
+    migration.old.things.insert_one({})
+    polls, waits = threading.Event(), []
+
+    def hold(name, command, _frame):
+        if name == "getMore":
+            polls.set()
+        elif is_comparison(command, "things"):
+            polls.clear()
+            waits.append(polls.wait(20))
+
+    with relay(pair[0], hold) as uri:
+        migration.go_through(uri, "--from")
+        migration.cut_over()
+    assert waits == [True]
+
+
+def test_what_the_target_has_lost_or_gained_is_put_right(migration):
+    old, new = migration.old, migration.new
+    old.client.admin.command("shardCollection", old.remade.full_name, key={"_id": 1})
+    for name in "dropped", "remade", "guarded":
+        old[name].insert_one({"_id": 1})
+    with migration.following():
+        pass
+    new.dropped.drop()
+    new.remade.drop()
+    new.remade.insert_one({"_id": 1})
+    new.guarded.create_index("plate", unique=True)
+    new.guarded.create_index("at", expireAfterSeconds=1)
+    migration.cut_over()
+    migration.check()
+
+
+def test_an_exclusion_outlasts_a_run_that_fails_at_once(pair, migration):
+    for name in "things", "other":
+        migration.old[name].insert_one({})
+    with migration.following():
+        pass
+    migration.new.things.insert_one({})
+    migration.go_through(f"mongodb://127.0.0.1:{pair[0].ports[0]}/", "--from")
+    with pair[0].router(0) as router:
+        router.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data={"failCommands": ["aggregate"], "errorCode": 43})
+    assert "Resuming" in migration.cut_over("--exclude", migration.old.things.full_name)
+    assert migration.new.things.count_documents({}) == 2
+
+
+def test_a_database_in_a_uri_replaces_nothing(pair, migration):
+    migration.old.things.insert_one({"_id": "old"})
+    migration.new.things.insert_one({"_id": "new"})
+    migration.go_through(pair[1].uri + "staging")
+    assert "names the database staging" in migration.cut_over("--drop", succeeds=False)
+    assert migration.new.things.find_one() == {"_id": "new"}
+
+
+def test_a_group_that_is_lost_after_its_comparison_is_not_called_done(pair, tmp_path):
+    with Cluster.running(groups=2) as target, target.router(0) as new, pair[0].router(0) as old, contextlib.ExitStack() as stack:
+        migration, losses = Migration((pair[0], target), (old, new), tmp_path), []
+        shard(migration.old.things).insert_many({"_id": n} for n in range(100))
+        migration.old.things.create_index("at", expireAfterSeconds=3600)
+
+        def lose(name, *_):
+            if name == "collMod" and not losses:
+                losses.append(stack.enter_context(losing(target, new, "g1")))
+
+        with relay(target, lose) as uri:
+            migration.go_through(uri)
+            assert "a group was lost" in migration.cut_over(succeeds=False)
+            migration.cut_over()
+        migration.check()

@@ -7,6 +7,7 @@
 //! listed as unsettled. The target shows no consistent time until the cut-over.
 
 mod comparison;
+mod cut_over;
 mod mirror;
 mod run;
 mod schema;
@@ -17,13 +18,13 @@ mod survey;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use waybill_client::Deployment;
+use anyhow::{Result, ensure};
+use waybill_client::{Deployment, UriDatabase};
 
 use self::run::Migration;
 use self::state::StateFile;
 use self::survey::Selection;
-use crate::client::{Client, Target, may_restart};
+use crate::client::{ADMIN, Client, Target, may_restart};
 use crate::local_path::local_path;
 
 /// So many failures in a row, each soon after the last, end the run.
@@ -65,6 +66,13 @@ pub struct MigrateArgs {
 impl MigrateArgs {
     pub fn run(self) -> Result<()> {
         let [from, to] = [&self.from, &self.to].map(|uri| Target::at(uri));
+        for UriDatabase { name, is_for_login } in from.database()?.into_iter().chain(to.database()?) {
+            ensure!(
+                !self.drop || is_for_login || name == ADMIN,
+                "a URI names the database {name}, but a migration carries every database, each under its own name; \
+                 take it out of the URI, and choose with --collection"
+            );
+        }
         let (source, target) = (from.connect()?, to.connect()?);
         let survey = || survey::check(&self, &mut Client::new(&source, 0)?, &mut Client::new(&target, 0)?);
         if self.check {
@@ -72,6 +80,10 @@ impl MigrateArgs {
         }
         let hosts = [Deployment::hosts_in(&self.from)?, Deployment::hosts_in(&self.to)?];
         let mut file = StateFile::open(&self.state, hosts, &self.selection)?;
+        if file.state.is_cut_over {
+            ensure!(self.cut_over, "this migration has been cut over; to begin another, use a new --state");
+            return cut_over::confirm_again(&file, &source, &target);
+        }
         if file.state.token.is_none() {
             survey()?;
         }

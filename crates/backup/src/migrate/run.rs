@@ -8,11 +8,14 @@ use bson::{RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_client::Deployment;
 use waybill_document::field;
 
+use super::MigrateArgs;
+use super::cut_over::{self, Watch};
 use super::mirror::{Job, Mirrors, read_concern};
+use super::schema::{self, Outlines};
 use super::state::{Carried, Exact, StateFile};
-use super::stream::{Stream, Touched};
-use super::{MigrateArgs, comparison, schema, survey};
-use crate::client::{ADMIN, Client, Cursor};
+use super::stream::{Stream, Touched, present};
+use super::survey::SCRATCH;
+use crate::client::{Client, Cursor};
 use crate::definition::{Definition, count_in};
 
 /// For one thread at a time.
@@ -24,7 +27,6 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Migration<'a> {
     args: &'a MigrateArgs,
-    sides: [&'a Deployment; 2],
     file: &'a mut StateFile,
     source: Client,
     target: Client,
@@ -32,6 +34,7 @@ pub(super) struct Migration<'a> {
     stream: Stream,
     /// The source's, as they were last seen.
     definitions: BTreeMap<String, Definition>,
+    outlines: Outlines,
     /// The `_id`s of the collection that is being copied.
     scan: Option<(String, Cursor)>,
     /// About how many documents the source had when this run began.
@@ -45,42 +48,31 @@ type Ids = BTreeMap<String, Vec<RawDocumentBuf>>;
 impl<'a> Migration<'a> {
     pub(super) fn run(args: &'a MigrateArgs, sides: [&'a Deployment; 2], file: &'a mut StateFile) -> Result<()> {
         let (mut source, mut target) = (Client::new(sides[0], 0)?, Client::new(sides[1], 0)?);
-        survey::begin_changes(&mut target)?;
-        let allows_twins = target.is_waybill()?;
-        if !file.state.is_cut_over {
-            let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
-            file.state.token = Some(Exact(stream.token().clone()));
-            let (mirrors, now) = (Mirrors::start(sides, args.threads, allows_twins), Instant::now());
-            let mut migration = Migration {
-                args,
-                sides,
-                file,
-                source,
-                target,
-                mirrors,
-                stream,
-                definitions: BTreeMap::new(),
-                scan: None,
-                documents: 0,
-                aligned_at: now,
-                reported_at: now,
-            };
-            migration.carry()?;
-            Migration { source, target, .. } = migration;
-        }
-        // Applications may be writing to the target by now, so a later run does no more than this.
-        ensure!(args.cut_over, "this migration has been cut over; to begin another, use a new --state");
-        if !file.state.collections.is_empty() {
-            let definitions = file.selection().list(&mut source, allows_twins)?;
-            definitions.iter().try_for_each(|definition| definition.start_expiry(&mut target))?;
-            file.state.collections.clear();
-            file.save()?;
-        }
-        println!("The migration is done. Start the applications on the target.");
-        Ok(())
+        target.begin_changes(SCRATCH)?;
+        let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
+        file.state.token = Some(Exact(stream.token().clone()));
+        let (mirrors, now) = (Mirrors::start(sides, args.threads, target.is_waybill()?), Instant::now());
+        let mut migration = Migration {
+            args,
+            file,
+            source,
+            target,
+            mirrors,
+            stream,
+            definitions: BTreeMap::new(),
+            outlines: Outlines::new(),
+            scan: None,
+            documents: 0,
+            aligned_at: now,
+            reported_at: now,
+        };
+        migration.carry()?;
+        let Migration { file, source, target, stream, definitions, outlines, .. } = migration;
+        let watch = Watch { source, stream, selection: file.selection().clone(), outlines };
+        cut_over::finish(args, sides, file, &Vec::from_iter(definitions.into_values()), watch, target)
     }
 
-    /// Ends only at the cut-over.
+    /// Ends only for a cut-over, once there is nothing left to change in the target.
     fn carry(&mut self) -> Result<()> {
         self.align()?;
         for definition in self.definitions.values().filter(|it| !it.is_view()) {
@@ -93,60 +85,24 @@ impl<'a> Migration<'a> {
         self.catch_up()?;
         // Whatever held a unique key has given it up by now.
         self.step()?;
-        self.align_wholly()?;
-        self.catch_up()?;
-        self.compare()?;
-        self.file.state.is_cut_over = true;
-        self.file.save()
-    }
-
-    /// Carries all that the source had acknowledged before this call. Returns what that touched.
-    fn catch_up(&mut self) -> Result<BTreeSet<String>> {
-        // MongoDB's routers learn a shard's time only from its replies, and this asks them all.
-        self.source.run(ADMIN, &rawdoc! {"listDatabases": 1})?;
-        let (goal, mut touched) = (self.source.cluster_time()?, BTreeSet::new());
-        while self.stream.time()? <= goal || self.uncopied().is_some() {
-            touched.extend(self.step()?);
+        // Either may leave work for the other.
+        while self.align_wholly().map(|()| self.uncopied().is_some())? {
+            self.catch_up()?;
         }
-        Ok(touched)
-    }
-
-    fn compare(&mut self) -> Result<()> {
-        eprintln!("Caught up. Comparing both sides.");
-        let before = self.definitions.clone();
-        let collections: Vec<_> = before.values().filter(|it| !it.is_view()).collect();
-        let summaries = comparison::summarise(&collections, self.sides, self.args.counts_only, self.args.threads)?;
-        let mut touched = self.catch_up()?;
-        self.align_wholly()?;
-        let is_redefined = |name: &&String| before.get(*name) != self.definitions.get(*name);
-        touched.extend(before.keys().chain(self.definitions.keys()).filter(is_redefined).cloned());
-        ensure!(
-            touched.is_empty(),
-            "the source is still changing, in {}. Stop whatever writes there, its expiry included, and run this again",
-            Vec::from_iter(touched).join(", ")
-        );
-        let mut differing = Vec::new();
-        for (collection, [source, target]) in
-            collections.iter().zip(&summaries).filter(|(_, [one, other])| one != other)
-        {
-            differing.push(format!(
-                "{} ({} documents, and {} in the target)",
-                collection.namespace(),
-                source.0,
-                target.0
-            ));
-            self.file.state.collections.insert(collection.namespace(), Carried::default());
-        }
-        self.file.save()?;
-        ensure!(differing.is_empty(), "these differ, and the next run copies them again: {}", differing.join(", "));
-        let documents: u64 = summaries.iter().map(|[source, _]| source.0).sum();
-        let what = if self.args.counts_only { "count" } else { "hold the same" };
-        println!("Both sides {what} {documents} documents, in {} collections.", collections.len());
         Ok(())
     }
 
-    /// One batch of changes and one of the copy. Returns the carried collections that the changes touched.
-    fn step(&mut self) -> Result<BTreeSet<String>> {
+    /// Carries all that the source had acknowledged before this call.
+    fn catch_up(&mut self) -> Result<()> {
+        let goal = present(&mut self.source)?;
+        while self.stream.time()? <= goal || self.uncopied().is_some() {
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// One batch of changes and one of the copy.
+    fn step(&mut self) -> Result<()> {
         let (mut ids, mut renamed, waits) = (Ids::new(), BTreeSet::new(), self.uncopied().is_none());
         for touched in self.stream.next(&mut self.source, waits)? {
             match touched {
@@ -157,7 +113,6 @@ impl<'a> Migration<'a> {
         // A collection that is not yet known will be copied whole, after these changes.
         renamed.retain(|name| self.file.state.collections.get_mut(name).map(|it| *it = Carried::default()).is_some());
         ids.retain(|namespace, _| self.definitions.contains_key(namespace));
-        let touched = ids.keys().chain(&renamed).cloned().collect();
         if !renamed.is_empty() || self.aligned_at.elapsed() >= ALIGN_EVERY {
             self.align()?;
         }
@@ -170,13 +125,14 @@ impl<'a> Migration<'a> {
         self.check_unsettled(UNSETTLED_MAX)?;
         self.file.state.token = Some(Exact(self.stream.token().clone()));
         self.file.save()?;
-        self.report().map(|()| touched)
+        self.report()
     }
 
     fn align(&mut self) -> Result<Vec<String>> {
         let definitions = self.file.selection().list(&mut self.source, self.target.is_waybill()?)?;
         let zones = self.file.selection().zone_ranges(&mut self.source)?;
         let waiting = schema::align(self.file, &definitions, &zones, &mut self.target, self.args.drop)?;
+        self.outlines = schema::outlines(&definitions, &zones)?;
         self.definitions = definitions.into_iter().map(|it| (it.namespace(), it)).collect();
         let collections = &self.file.state.collections;
         if let Some((_, cursor)) =

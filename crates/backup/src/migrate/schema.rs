@@ -12,6 +12,21 @@ use crate::client::{Client, code_of};
 use crate::definition::{Definition, without};
 use crate::key_zones::ZoneRanges;
 
+/// By namespace, all that is carried of a collection but its documents.
+pub(super) type Outlines = BTreeMap<String, Exact>;
+
+pub(super) fn outlines(definitions: &[Definition], zones: &ZoneRanges) -> Result<Outlines> {
+    let outline = |it: &Definition| {
+        let mut indexes = Vec::from_iter(it.indexes.iter().map(|index| without(index, "global")));
+        indexes.sort_by(|one, other| one.as_bytes().cmp(other.as_bytes()));
+        let Exact(mut outline) = identity(it, zones)?;
+        outline.append(cstr!("options"), &it.options);
+        outline.append(cstr!("indexes"), RawArrayBuf::from_iter(indexes));
+        Ok((it.namespace(), Exact(outline)))
+    };
+    definitions.iter().map(outline).collect()
+}
+
 /// Returns the unique indexes that must wait, since the target still has documents that the source has changed.
 pub(super) fn align(
     file: &mut StateFile,
@@ -39,7 +54,7 @@ pub(super) fn align(
     Ok(waiting)
 }
 
-fn named(namespace: &str) -> Definition {
+pub(super) fn named(namespace: &str) -> Definition {
     let (database, name) = namespace.split_once('.').unwrap_or_default();
     Definition { database: database.into(), name: name.into(), ..Definition::default() }
 }
@@ -75,13 +90,19 @@ fn align_one(
         wanted.check_in_zones(target)?;
     }
     note_options(file, wanted, target)?;
-    record(file, &namespace, |carried| (carried.identity, carried.is_copied) = (identity, wanted.is_view()))?;
+    let made = held(wanted, target)?.uuid;
+    record(file, &namespace, |it| (it.identity, it.made, it.is_copied) = (identity, made, wanted.is_view()))?;
     Ok(Vec::new())
 }
 
 /// Gives the indexes that must wait, or nothing if it must be made again.
 fn alter(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<Option<Vec<String>>> {
-    let (known, options) = (&file.state.collections[&wanted.namespace()], held(wanted, target)?.options);
+    let known = &file.state.collections[&wanted.namespace()];
+    let is_ours = |found: &Definition| known.made.is_none() || known.made == found.uuid;
+    let Some(Definition { options, .. }) = wanted.look_up(target)?.filter(is_ours) else {
+        eprintln!("warning: someone has dropped {} from the target. It is copied again.", wanted.namespace());
+        return Ok(None);
+    };
     if known.options.0 != wanted.options || known.listed_options.as_ref().is_some_and(|listed| listed.0 != options) {
         if wanted.is_view() {
             return Ok(None);
@@ -148,8 +169,15 @@ fn drop_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) 
         let given = known.indexes.get(&name).map(|given| &given.0);
         let is_as_wanted = given == wanted.secondary_indexes().find(|it| it.get_str("name").ok() == Some(&name));
         let is_as_made = known.listed_indexes.get(&name).is_none_or(|listed| *listed == index);
-        if is_as_wanted && is_as_made || field(&index.0, "clustered").is_some() {
+        // One that the target alone has may stay, unless it would refuse or delete what the source keeps.
+        let has_rule = ["unique", "prepareUnique"].iter().any(|flag| index.0.get_bool(flag).unwrap_or(false))
+            || field(&index.0, "expireAfterSeconds").is_some();
+        let is_stray = given.is_none() && has_rule && !file.selection().excludes_index(&namespace, &index.0);
+        if is_as_wanted && is_as_made && !is_stray || field(&index.0, "clustered").is_some() {
             continue;
+        }
+        if is_stray {
+            eprintln!("warning: dropping the index {namespace}/{name}, whose rule only the target has.");
         }
         let mut command = rawdoc! {"dropIndexes": wanted.name.as_str()};
         command.append(cstr!("index"), name.as_str());

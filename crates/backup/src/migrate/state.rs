@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bson::RawDocumentBuf;
 use serde::{Deserialize, Serialize};
 
+use super::schema::Outlines;
 use super::survey::Selection;
 use crate::directories::{create_directory, sync_path_to};
 
@@ -29,13 +30,18 @@ pub(super) struct State {
     pub(super) token: Option<Exact>,
     /// Those that this migration has made in the target, or is about to.
     pub(super) collections: BTreeMap<String, Carried>,
+    /// Applications may be writing to the target, so no later run changes it.
     pub(super) is_cut_over: bool,
+    /// What the source had at the cut-over.
+    pub(super) compared: Option<Outlines>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Carried {
     /// All that can change only by making it again. Absent until the target has it.
     pub(super) identity: Option<Exact>,
+    /// The id of the collection that was made in the target.
+    pub(super) made: Option<Vec<u8>>,
     pub(super) options: Exact,
     /// Those that the target may have been given, by name.
     pub(super) indexes: BTreeMap<String, Exact>,
@@ -70,6 +76,9 @@ impl StateFile {
         let [from, to] = file.state.hosts.each_ref().map(|hosts| hosts.join(","));
         ensure!(file.state.hosts.iter().zip(&hosts).all(is_same), "this --state is of a migration from {from} to {to}");
         file.state.selection.narrow_to(selection)?;
+        if file.state.token.is_some() {
+            file.save()?;
+        }
         Ok(file)
     }
 
@@ -84,6 +93,8 @@ impl StateFile {
             self.state =
                 serde_json::from_slice(&fs::read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
         }
+        // Release 0.3.0 set this before it started expiry, and forgot the collections only as it said that it was done.
+        self.state.is_cut_over &= self.state.collections.is_empty();
         Ok(())
     }
 

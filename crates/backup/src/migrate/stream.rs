@@ -66,10 +66,18 @@ impl Stream {
     }
 }
 
+/// A stream whose time is later has given all that the source had acknowledged before this call.
+pub(super) fn present(source: &mut Client) -> Result<Timestamp> {
+    // MongoDB's routers learn a shard's time only from its replies, and this asks them all.
+    source.run(ADMIN, &rawdoc! {"listDatabases": 1})?;
+    source.cluster_time()
+}
+
 fn explained(error: anyhow::Error) -> anyhow::Error {
     match code_of(&error) {
         Some(HISTORY_LOST) => error.context(
-            "the source has let go of changes that were not yet carried; begin again, with a new --state and --drop",
+            "the source has let go of changes that were not yet carried; \
+             unless applications have used the target, begin again with a new --state and --drop",
         ),
         _ => error.context("cannot follow the source's changes"),
     }

@@ -9,7 +9,8 @@ use crate::client::{Client, code_of};
 use crate::definition::{Definition, ShardKeys, list_databases, list_names, without};
 use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 
-const SCRATCH: &str = "waybill-migrate";
+pub(super) const SCRATCH: &str = "waybill-migrate";
+const NEVER_CARRIED: [&str; 4] = ["admin", "config", "local", SCRATCH];
 
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
 pub(super) struct Selection {
@@ -44,6 +45,17 @@ impl Selection {
         self.exclude.iter().any(|choice| names(choice, definition))
     }
 
+    pub(super) fn includes(&self, it: &Definition) -> bool {
+        !NEVER_CARRIED.contains(&it.database.as_str())
+            && !it.name.starts_with("system.")
+            && (self.collection.is_empty() || self.collection.iter().any(|choice| names(choice, it)))
+            && !self.excludes(it)
+    }
+
+    pub(super) fn excludes_index(&self, namespace: &str, index: &bson::RawDocument) -> bool {
+        self.exclude_index.contains(&index_name(namespace, index))
+    }
+
     /// Each collection's are in a fixed order.
     pub(super) fn zone_ranges(&self, source: &mut Client) -> Result<ZoneRanges> {
         let mut all = ZoneRanges::new();
@@ -59,15 +71,11 @@ impl Selection {
     pub(super) fn list(&self, source: &mut Client, is_for_waybill: bool) -> Result<Vec<Definition>> {
         let mut definitions = Vec::new();
         for database in list_databases(source)? {
-            if !["admin", "local", SCRATCH].contains(&database.as_str()) {
+            if !NEVER_CARRIED.contains(&database.as_str()) {
                 definitions.extend(Definition::list(source, &database, None)?);
             }
         }
-        definitions.retain(|it| {
-            !it.name.starts_with("system.")
-                && (self.collection.is_empty() || self.collection.iter().any(|choice| names(choice, it)))
-                && !self.excludes(it)
-        });
+        definitions.retain(|it| self.includes(it));
         let keys = if source.is_sharded { ShardKeys::list(source)? } else { None };
         ensure!(
             keys.is_some() || !source.is_sharded,
@@ -76,7 +84,7 @@ impl Selection {
         for definition in &mut definitions {
             let namespace = definition.namespace();
             definition.shard_key = keys.as_ref().and_then(|keys| keys.of(definition));
-            definition.indexes.retain(|it| !self.exclude_index.contains(&index_name(&namespace, it)));
+            definition.indexes.retain(|it| !self.excludes_index(&namespace, it));
             if !is_for_waybill {
                 definition.indexes.iter_mut().for_each(|index| *index = without(index, "global"));
             }
@@ -127,10 +135,6 @@ pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client
     );
     eprintln!("All {} collections and views can be carried.", definitions.len());
     Ok(())
-}
-
-pub(super) fn begin_changes(target: &mut Client) -> Result<()> {
-    target.begin_changes(SCRATCH)
 }
 
 /// Why its documents cannot be followed by `_id`.
