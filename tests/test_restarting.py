@@ -207,7 +207,8 @@ def test_a_process_outlives_the_hangup_that_it_gets_if_paused_as_its_starter_exi
 def test_no_process_is_stopped_if_this_build_could_not_take_a_nodes_place(own):
     node = members(own)[-1]
     store, pids = Path(node["data_dir"]) / "store", [member["pid"] for member in members(own)]
-    [mark], check = store.glob("format.*"), [*command_of(node)[1:], "--check"]
+    (older, mark), check = sorted(store.glob("format.*")), [*command_of(node)[1:], "--check"]
+    older.unlink()
     for version, words in {99: "could not start", 29: "stop every process"}.items():
         other = mark.rename(store / f"format.{version}")
         try:

@@ -100,6 +100,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let mut dice = Dice::new(seed);
     let mut shape = Shape {
         has_zones: MEMBERSHIP_SEEDS.contains(&seed) || GREY_SEEDS.contains(&seed),
+        has_next_build: !UPGRADE_SEEDS.contains(&seed),
         ..Shape::draw(&mut dice.fork())
     };
     let runs_pipelines = PIPELINE_SEEDS.contains(&seed);

@@ -17,6 +17,7 @@ impl Shape {
             workers: 1,
             members: crate::world::MEMBERS,
             has_zones: false,
+            has_next_build: true,
             latency_max: micros(500),
             client_latency: None,
             sync_time_max: millis(1),

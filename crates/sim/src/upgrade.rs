@@ -61,7 +61,7 @@ mod tests {
 
     #[test]
     fn a_lost_groups_successor_is_listed_only_once_it_is_marked() -> Result<(), Violation> {
-        let mut world = World::new(Shape::new(2, 1), Dice::new(0), false)?;
+        let mut world = World::new(Shape { has_next_build: false, ..Shape::new(2, 1) }, Dice::new(0), false)?;
         world.register_groups(2)?;
         world.processes().into_iter().try_for_each(|process| world.change_build(process, true))?;
         Upgrade::finalize(&mut world).check(&mut world)?;

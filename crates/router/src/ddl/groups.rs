@@ -92,6 +92,9 @@ impl Ddl {
                     let (group_incarnation, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
                     // Of two clusters that add it at once, only one may list it.
                     self.enrol(id).await?;
+                    if listed.is_empty() {
+                        self.begin_at_newest_version(id).await?;
+                    }
                     self.pass_on_version(id).await?;
                     let (standing, forgot_through) = (Standing::Active, Default::default());
                     let entry = GroupEntry {

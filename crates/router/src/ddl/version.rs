@@ -3,6 +3,8 @@
 //! Invariant: a group logs a version only once all its members require it, and the cluster has it only once every group has logged
 //! it. The catalog's group logs it first, which tells a group that joins meanwhile to follow. Every step may be repeated.
 
+use std::time::Duration;
+
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::Settings;
@@ -15,6 +17,9 @@ use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
 const ID: &str = "clusterVersion";
+/// For a member that has only just started, or joined.
+const LINK_WAIT: Duration = Duration::from_secs(5);
+const LINK_PAUSE: Duration = Duration::from_millis(20);
 
 impl Operation {
     /// `finalizeUpgrade`.
@@ -76,6 +81,21 @@ impl Ddl {
         self.upsert_in_catalog(Settings, rawdoc! { "_id": ID }, change).await
     }
 
+    /// For a cluster that is about to list its first group. It has no older build to go back to, unless some process still runs one.
+    pub(super) async fn begin_at_newest_version(&self, first: GroupId) -> Result<(), Cause> {
+        if !self.speaks_two_versions() {
+            return Ok(());
+        }
+        let version = self.config().newest_format;
+        for group in [GroupId::CATALOG, first] {
+            match self.check_members(group, version).await {
+                Err(older_build) if older_build.code == Code::IllegalOperation => return Ok(()),
+                checked => checked?,
+            };
+        }
+        self.finalize(version.into()).await
+    }
+
     async fn version_of(&self, group: GroupId) -> Result<u32, Cause> {
         self.call(group, request::RaiseVersion(0), None).await
     }
@@ -128,8 +148,15 @@ impl Ddl {
 
     /// That each of them, and each router that has a link to one, speaks the version. Returns the version that all require.
     async fn check_members(&self, group: GroupId, version: u32) -> Result<u32, Cause> {
-        let members = Vec::from_iter(self.members().into_iter().filter(|(node, _)| node.group == group));
-        let reports = self.inspect_all(members.iter().map(|(node, _)| *node), &Directives::default()).await;
+        let deadline = self.now().instant + LINK_WAIT;
+        let (members, reports) = loop {
+            let members = Vec::from_iter(self.members().into_iter().filter(|(node, _)| node.group == group));
+            let reports = self.inspect_all(members.iter().map(|(node, _)| *node), &Directives::default()).await;
+            if reports.iter().all(Option::is_some) || self.now().instant >= deadline {
+                break (members, reports);
+            }
+            self.sleep(LINK_PAUSE).await;
+        };
         let mut required = Vec::new();
         for ((_, address), report) in members.iter().zip(reports) {
             let member = format!("{address} of {}", GroupEntry::name_of(group));

@@ -226,7 +226,8 @@ impl Cluster {
     pub(crate) fn elect_with_turns_of(&mut self, id: GroupId, rows_per_turn: u32) {
         let group = self.groups.get_mut(&id).unwrap();
         group.term.0 += 1;
-        let config = ShardConfig { rows_per_turn, session_timeout: SESSION_TIMEOUT, ..ShardConfig::default() };
+        let (session_timeout, required_format) = (SESSION_TIMEOUT, NEWEST_FORMAT);
+        let config = ShardConfig { rows_per_turn, session_timeout, required_format, ..ShardConfig::default() };
         group.shard = Some(Shard::open(&group.store, config, id, group.term, group.local(self.now)).unwrap());
         for worker in self.workers.iter().flatten() {
             worker.handle_message(self.now, node(id), group.leadership());
@@ -393,6 +394,16 @@ impl Cluster {
         for (to, message) in sent {
             let group = self.groups.get_mut(&to).unwrap();
             let (now, leadership) = (group.local(self.now), group.leadership());
+            if let RouterMessage::Inspect { id, .. } = message {
+                let format = i64::from(NEWEST_FORMAT);
+                let report =
+                    bson::rawdoc! { "required_format": format, "newest_format": format, "routers_format": format };
+                worker.handle_message(
+                    self.now,
+                    node(to),
+                    NodeMessage::Report { id, report: report.into_bytes().into() },
+                );
+            }
             let Some(shard) = &mut group.shard else { continue };
             match &message {
                 RouterMessage::Ping { reaches_catalog, .. } => {

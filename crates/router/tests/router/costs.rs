@@ -1,7 +1,7 @@
 //! What the main job's operations send does not grow with the cluster.
 
 use bson::rawdoc;
-use waybill_protocol::{ClusterRequest, CommitRequest, Request, TransactionId};
+use waybill_protocol::{ClusterRequest, CommitRequest, LedgerRequest, Request, TransactionId};
 use waybill_router::{Mode, Status};
 
 use crate::client::*;
@@ -49,6 +49,8 @@ fn cost(cluster: &mut Cluster, session: u32, work: Work) -> [u64; 3] {
         counts[match request {
             Request::Cluster(ClusterRequest::FreshnessProbe(_)) => 0,
             Request::Commit(CommitRequest::Claim(_)) => 1,
+            // Each router's sweep of old sessions, which goes by the clock.
+            Request::Ledger(LedgerRequest::ListExpired(_)) => continue,
             _ => 2,
         }] += 1;
     }

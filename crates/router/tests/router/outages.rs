@@ -60,6 +60,7 @@ fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
         Request::Write(_) | Request::Commit(CommitRequest::Claim(_)) if group == G1 => Lose::Request,
         _ => Lose::Nothing,
     });
+    cluster.unanswered = Some((0, G1));
     cluster.start(0, async |client| client.write(add(1, 0)).await);
     cluster.pass(30);
     cluster.commit(0, id(1), None).unwrap();

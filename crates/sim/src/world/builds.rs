@@ -88,7 +88,7 @@ impl World {
 
     pub(super) fn serve_formats(&mut self, node: usize, link: LinkId, message: &RouterMessage) {
         match *message {
-            _ if !self.is_upgrading || self.nodes[node].machine.paused => {}
+            _ if self.nodes[node].machine.paused => {}
             RouterMessage::RequireFormat(version) => self.require_format(node, version),
             RouterMessage::Inspect { id, .. } => {
                 let Formats { required, newest } = self.nodes[node].formats();

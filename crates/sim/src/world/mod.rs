@@ -51,6 +51,8 @@ pub(crate) struct Shape {
     pub workers: usize,
     /// Each member of a group is in a zone of its own, so routers spread the primaries.
     pub has_zones: bool,
+    /// Otherwise every machine begins with the last release. See `builds`.
+    pub has_next_build: bool,
     pub latency_max: Duration,
     /// From a client to its router, if that is not a trip over the network.
     pub client_latency: Option<Duration>,
@@ -153,6 +155,9 @@ impl World {
             shape,
             dice,
         };
+        for process in world.processes() {
+            world.machine(process).has_next_build = world.shape.has_next_build;
+        }
         for node in 0..world.nodes.len() {
             world.start_node(node)?;
             world.agenda.after(millis(node as u64), Event::Upkeep { node });

@@ -269,6 +269,8 @@ impl World {
                 self.watch_leadership(node, &message)?;
                 self.send_to_router(link, &message);
             }
+            // The answer to a forgery. A server has no link for it either.
+            Effect::ToPeer(message) if !(1..=self.shape.members as u64).contains(&message.to.0) => {}
             Effect::ToPeer(message) => {
                 let (peer, bytes) =
                     (self.node_index(self.nodes[node].group, message.to), Bytes::from(encode(&message)));

@@ -52,6 +52,7 @@ impl World {
         self.stop(Process::Node(slot), death);
         let old = &self.nodes[slot];
         let mut new = NodeHost::new(old.group, old.member, self.dice.fork());
+        new.machine.has_next_build = self.shape.has_next_build;
         (new.address, new.replaces) = (format!("127.1.0.{}:7000", self.nodes.len()), Some(old.address.clone()));
         // Events that are on their way name the slot and a run of its machine, and must find that run over.
         new.machine.run = old.machine.run + 1;
