@@ -193,3 +193,17 @@ def test_a_process_listens_beyond_loopback_only_if_guarded_or_told_to(foreign, t
         assert refused.returncode == 1 and "--insecure-listen-anywhere" in refused.stderr, refused.stderr
     for words in ([*node, *tls], [*router, *tls, "--set=auth=true"], [*router, "--insecure-listen-anywhere"]):
         assert "cannot listen on" in waybill(*words, "--listen", wide).stderr
+
+
+def test_a_missing_file_never_costs_the_authority_or_the_password(tmp_path):
+    waybill("certificates", "--dir", tmp_path, "db1").check_returncode()
+    key = (tmp_path / "ca.key").read_bytes()
+    (tmp_path / "ca.pem").unlink()
+    waybill("certificates", "--dir", tmp_path, "db2").check_returncode()
+    assert (tmp_path / "ca.key").read_bytes() == key
+    for judge, judged in ("db1", "db2"), ("db2", "db1"):
+        subprocess.run(["openssl", "verify", "-CAfile", tmp_path / judge / "ca.pem", tmp_path / judged / "member.pem"], check=True)
+
+    (tmp_path / "operator.password").unlink()
+    refused = waybill("certificates", "--dir", tmp_path, "db1")
+    assert refused.returncode == 1 and "copy that back" in refused.stderr

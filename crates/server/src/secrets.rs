@@ -36,14 +36,25 @@ impl SecretsDir {
     /// Makes the cluster's directory, and whatever it lacks.
     pub fn create(&self) -> anyhow::Result<()> {
         self.make_dir()?;
+        // Or two commands might each make an authority.
+        let turn = File::open(&self.0)?;
+        turn.lock()?;
+        let key = self.0.join(AUTHORITY_KEY);
         if !self.0.join(OPERATOR_PASSWORD).exists() {
+            ensure!(
+                key.symlink_metadata().is_err(),
+                "{} has an authority but no {OPERATOR_PASSWORD}; copy that back from any machine's secrets_dir",
+                self.0.display()
+            );
             let password = waybill_scram::to_base64(&crate::process::secret_bytes());
             write(&self.0.join(OPERATOR_PASSWORD), &password, 0o600)?;
         }
         if !self.authority().exists() {
-            let key = KeyPair::generate()?;
-            write(&self.0.join(AUTHORITY_KEY), &key.serialize_pem(), 0o600)?;
-            write(&self.authority(), &authority()?.self_signed(&key)?.pem(), 0o644)?;
+            if key.symlink_metadata().is_err() {
+                write(&key, &KeyPair::generate()?.serialize_pem(), 0o600)?;
+            }
+            // With the same name and key it accepts all that an earlier copy did.
+            write(&self.authority(), &authority()?.self_signed(&self.authority_key()?)?.pem(), 0o644)?;
         }
         if !self.monitor().exists() {
             let mut monitor = description("monitor", Vec::new(), MEMBER_YEARS)?;
@@ -90,8 +101,12 @@ impl SecretsDir {
         Some(self.0.join("public.pem")).filter(|path| path.exists()).unwrap_or_else(|| self.member())
     }
 
+    fn authority_key(&self) -> anyhow::Result<KeyPair> {
+        Ok(KeyPair::from_pem(&read(&self.0.join(AUTHORITY_KEY))?)?)
+    }
+
     fn issue(&self, mut description: CertificateParams, path: &Path) -> anyhow::Result<()> {
-        let issuer = Issuer::new(authority()?, KeyPair::from_pem(&read(&self.0.join(AUTHORITY_KEY))?)?);
+        let issuer = Issuer::new(authority()?, self.authority_key()?);
         description.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         description.use_authority_key_identifier_extension = true;
         description.is_ca = IsCa::ExplicitNoCa;
