@@ -51,6 +51,7 @@ def settings() -> str:
     return page(
         "Settings and flags",
         "Give a setting as `--set KEY=VALUE`, in `WAYBILL_SET`, or under `[settings]` in the file that `--config` names.\n"
+        "They merge key by key: a flag beats the variable, which beats the file.\n"
         "It takes effect when the process starts. Those marked live can also be [changed while it runs](../repair.md#changing-settings-without-a-restart).",
         table(
             ["Setting", "Meaning", "Default", "Live"],

@@ -207,3 +207,18 @@ def test_a_missing_file_never_costs_the_authority_or_the_password(tmp_path):
     (tmp_path / "operator.password").unlink()
     refused = waybill("certificates", "--dir", tmp_path, "db1")
     assert refused.returncode == 1 and "copy that back" in refused.stderr
+
+
+def test_a_flag_overrides_only_its_own_key_of_the_environment(tmp_path):
+    router = ["router", "--cluster=freight", "--catalog=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3", f"--set=audit_dir={os.devnull}/x"]
+    missing = f"secrets_dir={tmp_path}/inherited"
+    assert "inherited" in waybill(*router, WAYBILL_SET=missing).stderr
+    assert "given" in waybill(*router, f"--set=secrets_dir={tmp_path}/given", WAYBILL_SET=missing).stderr
+
+
+def test_a_cluster_takes_the_settings_of_the_environment(tmp_path):
+    with free_ports() as port:
+        up = ["cluster", "up", "--dir", tmp_path, "--port", port, "--groups=1", "--detach", "--set=cache_mib=64"]
+        started = waybill(*up, WAYBILL_SET="auth=true", WAYBILL_ADMIN_PASSWORD="")
+        waybill("cluster", "down", "--dir", tmp_path)
+    assert "with auth=true, put admin's password" in started.stderr

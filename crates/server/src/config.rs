@@ -100,7 +100,7 @@ struct CommonArgs {
     #[serde(skip)]
     insecure_listen_anywhere: bool,
     /// A setting, such as cache_mib=4096
-    #[arg(long = "set", env = "WAYBILL_SET", value_delimiter = ',', value_name = "KEY=VALUE", long_help = Settings::HELP)]
+    #[arg(long = "set", value_delimiter = ',', value_name = "KEY=VALUE", long_help = Settings::HELP)]
     #[serde(skip)]
     settings: Vec<Setting>,
 }
@@ -192,7 +192,7 @@ impl CommonArgs {
         }
         let mut settings: toml::Table =
             table.remove("settings").map_or(Ok(Default::default()), toml::Value::try_into)?;
-        settings.extend(self.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+        settings.extend(Setting::over_environment(&self.settings)?);
         if self.insecure_listen_anywhere {
             settings.insert("insecure_listen_anywhere".into(), true.into());
         }

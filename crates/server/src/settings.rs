@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::SecretsDir;
@@ -310,6 +310,22 @@ test_commands        allow fail points; never in production [false]";
 pub struct Setting {
     pub key: String,
     pub value: toml::Value,
+}
+
+impl Setting {
+    /// It holds settings, with commas between them.
+    pub const VARIABLE: &str = "WAYBILL_SET";
+
+    /// The environment's settings and these, which beat them key by key.
+    pub fn over_environment(flags: &[Self]) -> anyhow::Result<toml::Table> {
+        let text = match std::env::var(Self::VARIABLE) {
+            Err(std::env::VarError::NotPresent) => String::new(),
+            text => text.context(Self::VARIABLE)?,
+        };
+        let parse = |item: &str| item.parse().map_err(|error| anyhow!("{} has {item:?}: {error}", Self::VARIABLE));
+        let inherited: Vec<Self> = text.split_terminator(',').map(parse).collect::<Result<_, _>>()?;
+        Ok(inherited.iter().chain(flags).map(|it| (it.key.clone(), it.value.clone())).collect())
+    }
 }
 
 impl FromStr for Setting {

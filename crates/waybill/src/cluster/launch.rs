@@ -65,6 +65,8 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     if process.group().is_some() {
         command.env_remove(waybill_server::ADMIN_PASSWORD_VARIABLE);
     }
+    // The layout has all of its settings, whichever command starts it.
+    command.env_remove(waybill_server::Setting::VARIABLE);
     // libfaketime names this process's semaphore there, and ends a child that comes for it after we have gone.
     command.env_remove("FAKETIME_SHARED");
     command.env(AWAIT_VARIABLE, "1").stdin(Stdio::piped());

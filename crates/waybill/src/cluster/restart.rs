@@ -27,7 +27,7 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
     check_formats(&layout)?;
     let order = order(&layout, names)?;
     order.iter().try_for_each(|process| wait_until_spare(&layout, process, &interrupted))?;
-    layout.settings.extend(settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+    layout.settings.extend(Setting::over_environment(settings)?);
     Settings::from_table(layout.settings.clone())?;
     layout.save()?;
     if layout.routers == 1 && order.iter().any(|process| process.group().is_none()) {

@@ -98,7 +98,7 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
     let had_auth = layout.is_on("auth");
     layout.zones |= args.zones;
-    layout.settings.extend(args.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+    layout.settings.extend(Setting::over_environment(&args.settings)?);
     Settings::from_table(layout.settings.clone())?;
     if layout.is_on("auth") && !had_auth {
         let variable = waybill_server::ADMIN_PASSWORD_VARIABLE;
