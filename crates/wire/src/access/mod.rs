@@ -159,6 +159,7 @@ impl Call<'_> {
             Need::Nothing | Need::Login => true,
             Need::Database(action) => user.may(action, self.database),
             Need::Collection(actions) => actions.iter().copied().any(on_subject),
+            Need::FormerCollection => user.may_on_cluster(Action::Backup) && on_subject(Action::Read),
             Need::Modify => on_subject(Action::Read) && [Action::Update, Action::Remove].into_iter().any(on_subject),
             Need::Namespace(action) => name.is_some_and(|namespace| user.may_on(action, namespace)),
             Need::Cluster(action) => user.may_run(action, narrow_action(command)),

@@ -12,6 +12,8 @@ pub(crate) enum Need {
     Database(Action),
     /// Any one of these, on the collection that is the command's subject.
     Collection(&'static [Action]),
+    /// To read that collection, and to take backups: the name may have been another's, which this user was never meant to see.
+    FormerCollection,
     /// To read that collection, and to write it somehow.
     Modify,
     /// This, on the `database.collection` that is the command's subject.
@@ -99,7 +101,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "holdChanges" | "releaseChanges" => Need::Cluster(Backup),
         "configureChangeStreams" => Need::Cluster(ManageCluster),
         "changeStreamStatus" => Need::Cluster(Monitor),
-        "readSnapshot" => Need::Collection(&[Read]),
+        "readSnapshot" => Need::FormerCollection,
         "getPermit" => Need::Database(CreateCollection),
 
         "configureFailPoint" => Need::Cluster(Test),
