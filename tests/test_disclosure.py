@@ -27,3 +27,30 @@ def test_only_a_backup_reads_what_a_name_once_held(db, holder, user):
     read = {"readSnapshot": "staff", "group": group, "readConcern": concern}
     refuses(holder(staff="find"), read)
     assert user("backup@admin")[db.name].command(read)["documents"]
+
+
+def test_explain_tells_a_views_reader_no_more_than_the_query_does(db, directory, holder):
+    own = holder(directory="find", copy="insert remove")
+
+    def explained(command):
+        reply = own.command("explain", command)
+        del reply["executionStats"]["executionTimeMillis"], reply["operationTime"], reply["$clusterTime"]
+        return reply
+
+    assert explained({"find": "directory", "filter": {"_id": 3}}) == explained({"find": "directory", "filter": {"_id": 4}})
+    for command in {"find": "directory"}, {"count": "directory"}, roles.aggregate("directory", {"$out": "copy"}):
+        assert explained(command)["executionStats"]["nReturned"] == 2
+    assert db.copy.find_one() is None
+    assert db.command("explain", {"find": "directory"})["executionStats"]["totalDocsExamined"] == 3
+
+
+def test_explain_refuses_the_bounds_that_find_does(db, directory):
+    with fails(238, mentioning="min and max"):
+        db.command("explain", {"find": "directory", "hint": {"pay": 1}, "min": {"pay": 200}})
+
+
+def test_a_hint_gives_a_views_reader_no_hidden_order(db, directory, holder):
+    own = holder(directory="find")
+    assert [it["_id"] for it in db.directory.find(hint="pay_1")] == [2, 1]
+    assert [it["_id"] for it in own.directory.find(hint="pay_1")] == [1, 2]
+    assert [it["_id"] for it in own.directory.aggregate([], hint="pay_1")] == [1, 2]

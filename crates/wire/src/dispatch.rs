@@ -280,6 +280,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             operation.tenant = Some(call.connection.tenant());
             operation.cost = Some(call.connection.cost.clone());
             operation.note_user(|| call.connection.user_name());
+            call.lend_rights_to(&mut operation);
             operation.note_client(call.connection.address);
             if call.connection.has_quota() {
                 operation.hold_to_quota();

@@ -96,6 +96,8 @@ pub struct Operation {
     /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
     pub(crate) needs_same_definition: bool,
     pub write_options: WriteOptions,
+    /// Whether its user may read a namespace. Absent if everyone may.
+    pub may_read: Option<Box<ReadRight>>,
     /// `allowDiskUse`.
     pub may_spill: bool,
     /// Its read preference allows them, and it is in no transaction.
@@ -121,6 +123,8 @@ pub struct Operation {
     /// For a part of a command that runs outside the command's transaction, while that holds locks.
     pub(crate) watch: Option<Watch>,
 }
+
+type ReadRight = dyn Fn(&str) -> bool;
 
 /// What a command's generic fields ask for. Pass its times to `Operations::observe` first.
 #[derive(Clone, Copy, Debug, Default)]
@@ -265,6 +269,7 @@ impl Operations {
             turned_away_under: Cell::new(None),
             needs_same_definition: false,
             write_options: WriteOptions::default(),
+            may_read: None,
             may_spill: true,
             may_use_backups: false,
             is_exhaust: false,

@@ -19,13 +19,18 @@ pub enum Purpose {
     Aggregate(Vec<Document>),
 }
 
-pub struct Explained {
-    /// Of a collection.
-    pub namespace: String,
-    pub find: Find,
-    pub needs: Needs,
-    /// As in `Source`, if it runs as a pipeline.
-    pub split: Option<[Vec<RawDocumentBuf>; 2]>,
+pub enum Explained {
+    Query {
+        /// Of a collection.
+        namespace: String,
+        find: Find,
+        needs: Needs,
+        /// As in `Source`, if it runs as a pipeline.
+        split: Option<[Vec<RawDocumentBuf>; 2]>,
+    },
+    /// The user may read the view, but not its collection. Which groups are asked, which plan wins and how much it examines
+    /// all depend on what the view hides, so there is only the command itself, as stages on the view.
+    View { stages: Vec<Document>, collation: Option<Collation> },
 }
 
 impl Operation {
@@ -56,13 +61,18 @@ impl Operation {
             };
             let (mut namespace, mut collation) =
                 (namespace.to_owned(), Collation::of_filter(trusted(&find.query.filter)));
-            let mut all = RawArrayBuf::new();
+            let (mut all, mut hint) = (RawArrayBuf::new(), find.query.hint.clone());
             match (view, yields) {
                 (None, Some(yields)) => {
-                    return Ok(Explained { namespace, find: find.clone(), needs: yields.needs(), split: None });
+                    return Ok(Explained::Query { namespace, find: find.clone(), needs: yields.needs(), split: None });
                 }
                 (None, None) => {}
                 (Some(view), _) => {
+                    hint = self.hint_beneath(&view, hint)?;
+                    if !self.sees_beneath(&view) {
+                        stages.truncate(stages.len() - usize::from(matches!(purpose, Purpose::Count)));
+                        return Ok(Explained::View { stages, collation });
+                    }
                     all = super::aggregate::bind(&Variables::new(None, self.time())?, &view.stages)?;
                     (collation, namespace) = (view.collation_for(collation)?, view.source);
                 }
@@ -71,8 +81,8 @@ impl Operation {
             let mut source = Source::of(&namespace, &all)?;
             source.filter = collation.map(|it| it.attach(&source.filter)).unwrap_or(source.filter);
             let split = Some(std::mem::take(&mut source.split));
-            let (find, saving) = Find::of_source(source, find.query.hint.clone());
-            Ok(Explained { namespace, needs: saving.applied_to(projected(&find)).needs(), find, split })
+            let (find, saving) = Find::of_source(source, hint);
+            Ok(Explained::Query { namespace, needs: saving.applied_to(projected(&find)).needs(), find, split })
         })
     }
 }

@@ -29,7 +29,7 @@ impl Operation {
     ) -> Result<(Batch, Collation), Cause> {
         let resolved = self.resolve_met_view(namespace).await?;
         let collation = resolved.collation_for(collation)?;
-        let all = [&resolved.stages, stages].concat();
+        let (all, hint) = ([&resolved.stages, stages].concat(), self.hint_beneath(&resolved, hint)?);
         let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new(), collation).await;
         // What was taken for the collection beneath it may have become a view.
         if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
@@ -41,6 +41,23 @@ impl Operation {
         self.check_view_held(namespace, &resolved).await?;
         let collation = collation.or(self.met_collation).unwrap_or_default();
         Ok((self.finish_pipeline(namespace, started, batching).await?, collation))
+    }
+
+    /// Otherwise its user may learn only what the view returns.
+    pub(super) fn sees_beneath(&self, view: &Resolved) -> bool {
+        self.may_read.as_ref().is_none_or(|may_read| may_read(&view.source))
+    }
+
+    /// The index would give away the order of a hidden field, and a sparse one who has it. `$natural` names none.
+    pub(super) fn hint_beneath(&self, view: &Resolved, hint: Option<Document>) -> Result<Option<Document>, Cause> {
+        if hint.as_ref().is_some_and(|hint| trusted(hint).iter().count() > 1) {
+            return Err(Cause::unsupported("min and max on a view"));
+        }
+        let is_natural = |hint: &Document| {
+            let pattern = trusted(hint).get_document("hint");
+            pattern.is_ok_and(|pattern| pattern.iter().flatten().all(|(name, _)| name.as_str() == "$natural"))
+        };
+        Ok(hint.filter(|hint| is_natural(hint) || self.sees_beneath(view)))
     }
 
     async fn query_view(
@@ -112,9 +129,6 @@ impl Operation {
         find: &Find,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        if find.query.hint.as_ref().is_some_and(|hint| trusted(hint).iter().count() > 1) {
-            return Err(Cause::unsupported("min and max on a view"));
-        }
         let mut stages = stages_of(&find.query, find.skip, find.limit);
         stages.extend(find.projection.as_ref().map(|it| shared(rawdoc! { "$project": trusted(it).to_owned() })));
         Ok(self.query_view(namespace, &find.query, &stages, batching).await?.0)
@@ -130,9 +144,7 @@ impl Operation {
         let mut stages = stages_of(query, skip, limit);
         stages.push(shared(rawdoc! { "$count": "n" }));
         let batching = Batching { single_batch: true, ..Batching::default() };
-        let (batch, _) = self.query_view(namespace, query, &stages, batching).await?;
-        let count = batch.documents.first().and_then(|document| field(trusted(document), "n"));
-        Ok(count.and_then(|count| count.as_i64().or(count.as_i32().map(i64::from))).map_or(0, i64::unsigned_abs))
+        Ok(self.query_view(namespace, query, &stages, batching).await?.0.counted())
     }
 
     pub(super) async fn visit_view(
@@ -157,6 +169,14 @@ impl Operation {
             visited.inspect_err(|_| _ = self.worker.kill_cursor(cursor))?;
             batch = self.next_batch(namespace, cursor, None).await?;
         }
+    }
+}
+
+impl Batch {
+    /// The answer of a pipeline that ends with `{$count: "n"}`.
+    pub fn counted(&self) -> u64 {
+        let count = self.documents.first().and_then(|document| field(trusted(document), "n"));
+        count.and_then(|count| count.as_i64().or(count.as_i32().map(i64::from))).map_or(0, i64::unsigned_abs)
     }
 }
 

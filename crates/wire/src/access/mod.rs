@@ -98,6 +98,17 @@ impl Call<'_> {
             || self.connection.ask_user(|user| allows(&Rights { user, used: &self.grounds }))
     }
 
+    /// Only the router learns which collection is beneath a view.
+    pub(crate) fn lend_rights_to(&self, operation: &mut Operation) {
+        let login = self.connection.login.borrow();
+        if let Some(account) = login.account.as_ref().filter(|_| self.connection.enforces_access()).cloned() {
+            operation.may_read = Some(Box::new(move |namespace| {
+                let may_read = |user: &User| Rights { user, used: &Default::default() }.may_on(Action::Read, namespace);
+                account.with_user(may_read) == Some(true)
+            }));
+        }
+    }
+
     /// Ties what the command leaves open to the rights that it has used.
     pub(crate) fn bind_to_rights(&self, operation: &Operation) {
         if let Some(account) =

@@ -6,9 +6,9 @@
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Collation, Error, Needs, Variables, trusted};
 use waybill_protocol::{Document, Query};
-use waybill_router::{Explained, Find, GroupPlan, Operation, Purpose, Result, WriteOp};
+use waybill_router::{Batching, Explained, Find, GroupPlan, Operation, Purpose, Result, WriteOp};
 
-use super::reads::{collated, hint, read_count, read_find, unsorted_query};
+use super::reads::{collated, hint, is_output_stage, read_count, read_find, unsorted_query};
 use super::variables;
 use super::writes::{FindAndModify, read_delete, read_update};
 use crate::arguments::Arguments;
@@ -50,9 +50,16 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
     let (mut find, purpose) = read_query(call, &variables)?;
     variables::bind_filter(&variables, &mut find.query.filter)?;
     call.finish_arguments()?;
-    let Explained { namespace, find: Find { query, skip, limit, .. }, needs, split } = match purpose {
+    let explained = match purpose {
         Some(purpose) => Box::pin(operation.explained(&namespace, find, purpose)).await?,
-        None => Explained { namespace, find, needs: Needs::default(), split: None },
+        None => Explained::Query { namespace: namespace.clone(), find, needs: Needs::default(), split: None },
+    };
+    let (namespace, Find { query, skip, limit, .. }, needs, split) = match explained {
+        Explained::Query { namespace, find, needs, split } => (namespace, find, needs, split),
+        Explained::View { stages, collation } => {
+            operation.collation = collation;
+            return Box::pin(describe_view(call, operation, &namespace, stages, with_statistics)).await;
+        }
     };
     if let Some([near, far]) = split.map(|parts| parts.map(RawArrayBuf::from_iter)) {
         call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": near, "mergerPart": far } });
@@ -112,6 +119,29 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
             "executionStages": { "stage": stage, "nReturned": returned, "shards": shards.collect::<RawArrayBuf>() },
         },
     });
+    Ok(())
+}
+
+/// Says no more than running the command would.
+async fn describe_view(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    namespace: &str,
+    mut stages: Vec<Document>,
+    with_statistics: bool,
+) -> Result<()> {
+    let plan =
+        rawdoc! { "namespace": namespace, "winningPlan": { "stage": "VIEW", "shards": [] }, "rejectedPlans": [] };
+    call.reply.fields(&rawdoc! { "explainVersion": "1", "queryPlanner": plan });
+    if with_statistics {
+        stages.pop_if(|last| is_output_stage(last));
+        stages.push(rawdoc! { "$count": "n" }.into_bytes().into());
+        let (began, batching) = (call.worker().now().instant, Batching { single_batch: true, ..Batching::default() });
+        let returned = operation.aggregate(namespace, &stages, None, batching).await?.counted() as i64;
+        let millis = (call.worker().now().instant - began).as_millis() as i64;
+        let statistics = rawdoc! { "executionSuccess": true, "nReturned": returned, "executionTimeMillis": millis };
+        call.reply.fields(&rawdoc! { "executionStats": statistics });
+    }
     Ok(())
 }
 

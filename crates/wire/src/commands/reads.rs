@@ -83,7 +83,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
         return explain::explain_aggregate(call, operation).await;
     }
     let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
-    if stages.last().is_some_and(|last| ["$out", "$merge"].iter().any(|name| field(trusted(last), name).is_some())) {
+    if stages.last().is_some_and(is_output_stage) {
         operation.check_date().await?;
     }
     variables::bind_stages(&variables::take(call, operation)?, &mut stages)?;
@@ -104,8 +104,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     operation.write_options.unvalidated = call.bypasses_validation_in(written)?;
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
-    let writes = |stage: &Document| ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some());
-    if call.options.is_linearizable() && stages.last().is_some_and(writes) {
+    if call.options.is_linearizable() && stages.last().is_some_and(is_output_stage) {
         return Err(Error::new(Code::InvalidOptions, "$out and $merge cannot have read concern linearizable").into());
     }
     check_kept(operation, &namespace).await?;
@@ -124,6 +123,10 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     };
     reply::first_batch(call.reply, &namespace, &batch, snapshot_time(call, operation));
     Ok(())
+}
+
+pub(super) fn is_output_stage(stage: &Document) -> bool {
+    ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some())
 }
 
 pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
