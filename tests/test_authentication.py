@@ -105,7 +105,7 @@ def test_only_a_reader_may_try_a_filter_on_documents(db, user):
     with fails(13):
         blind.command("validate", "things", digest=True)
     assert owner.command("validate", "things")["nNonCompliantDocuments"] == 1
-    with fails(UNAUTHORIZED, mentioning="partial index"):
+    with fails(UNAUTHORIZED, mentioning="partialFilterExpression"):
         blind.things.create_index("other", partialFilterExpression={"card": {"$gte": "5"}})
     owner.things.create_index("other", partialFilterExpression={"card": {"$gte": "5"}})
 

@@ -54,3 +54,25 @@ def test_a_hint_gives_a_views_reader_no_hidden_order(db, directory, holder):
     assert [it["_id"] for it in db.directory.find(hint="pay_1")] == [2, 1]
     assert [it["_id"] for it in own.directory.find(hint="pay_1")] == [1, 2]
     assert [it["_id"] for it in own.directory.aggregate([], hint="pay_1")] == [1, 2]
+
+
+def test_a_failed_conversion_shows_db_admin_no_key(db, user):
+    db.invoices.insert_many([{"_id": f"secret {number}", "account": "secret"} for number in range(2)])
+    own = user("dbAdmin")[db.name]
+    own.invoices.create_index("account")
+    own.command("collMod", "invoices", index={"name": "account_1", "prepareUnique": True})
+    refusal = own.command("collMod", "invoices", index={"name": "account_1", "unique": True}, check=False)
+    assert refusal["code"] == 359 and "secret" not in str(refusal)
+    with fails(168, mentioning="$mistyped"):
+        own.command("collMod", "invoices", validator={"$expr": {"$mistyped": 1}})
+
+
+def test_db_admin_can_put_no_question_to_a_value(db, user):
+    shard(db.invoices).insert_one({"total": [1, 2]})
+    own = user("dbAdmin")[db.name]
+    index = {"key": {"total": "2d"}, "name": "total"}
+    refuses(own, *({"createIndexes": "invoices", "indexes": [index | it]} for it in ({"min": 0}, {"max": 9}, {"bits": 3})))
+    refuses(own, {"locate": "invoices", "keys": [{"_id": 1}]})
+    with fails(197):
+        own.invoices.create_index("total", uniqe=True)
+    own.command("createIndexes", "invoices", indexes=[index])

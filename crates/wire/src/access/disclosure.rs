@@ -1,11 +1,16 @@
 //! Commands that return no documents, but could still give some away to a user who may not read them.
 
 use waybill_catalog::{Action, STAGING_DATABASE, View, database_of};
-use waybill_document::{Code, Error, Result, namespaces, trusted};
+use waybill_document::{Code, Error, IndexSpec, Result, field, namespaces, trusted};
+use waybill_protocol::Document;
 
 use super::Rights;
 use super::privileges::{Need, need_of};
 use crate::call::Call;
+
+/// Those that ask nothing about a value.
+const BLIND_INDEX_OPTIONS: &str = "2dsphereIndexVersion background clustered collation default_language expireAfterSeconds global \
+    hidden key language_override name ns prepareUnique sparse textIndexVersion unique v weights wildcardProjection";
 
 impl Call<'_> {
     /// Whether a filter of the user's may be tried on the collection's documents. Whatever then differs, be it a count, a
@@ -31,22 +36,58 @@ impl Call<'_> {
         })
     }
 
+    /// An index is tried on every document, so an option that puts a condition on their values is such a filter.
+    pub(crate) fn require_for_indexes(&self, namespace: &str, specs: &[Document]) -> Result<()> {
+        if self.may_probe_documents(namespace) {
+            return Ok(());
+        }
+        for spec in specs.iter().map(|spec| trusted(spec)) {
+            let mut options = spec.iter().flatten().map(|(option, _)| option.as_str());
+            if let Some(option) = options.find(|option| !BLIND_INDEX_OPTIONS.split_whitespace().any(|it| it == *option))
+            {
+                // It may only be misspelt.
+                IndexSpec::parse(spec)?;
+                let message =
+                    format!("an index with {option} shows which documents fit it, so it takes the right to read them");
+                return Err(Error::new(Code::Unauthorized, message));
+            }
+        }
+        Ok(())
+    }
+
     /// A command that builds an index or moves a range goes through documents that its user may have no right to read.
-    /// A duplicate key is the one error there that quotes them.
+    /// Its error is taken to quote them, unless its code is known not to.
     pub(crate) fn hide_values(&self, command: &str, error: &mut Error) {
-        let subject = || self.subject.get().as_str().unwrap_or_default();
-        let namespace = match need_of(command) {
-            _ if error.code != Code::DuplicateKey => return,
-            Some(Need::Collection(_)) => format!("{}.{}", self.database, subject()),
-            Some(Need::Namespace(_) | Need::Cluster(_) | Need::Rename) => subject().to_owned(),
-            _ => return,
+        let subject = || self.subject.get().as_str();
+        let namespace = match (command, need_of(command)) {
+            _ if quotes_no_document(error.code) => None,
+            // These quote only what their user sent, or could learn from which filters match.
+            ("create" | "insert" | "update" | "delete", _) => None,
+            ("collMod", _) if field(trusted(&self.message.body), "index").is_none() => None,
+            (_, Some(Need::Collection(_))) => subject().map(|name| format!("{}.{name}", self.database)),
+            (_, Some(Need::Namespace(_) | Need::Cluster(_) | Need::Rename)) => subject().map(str::to_owned),
+            _ => None,
         };
-        if !self.user_may(|user| user.may_on(Action::Read, &namespace)) {
-            let place = error.message.split_once(" dup key: ").map_or("E11000 duplicate key error", |(place, _)| place);
-            *error =
-                Error::new(error.code, format!("{place}; only a user who may read the collection is shown the key"));
+        if namespace.is_some_and(|namespace| !self.user_may(|user| user.may_on(Action::Read, &namespace))) {
+            let index = error.message.split_once(" dup key: ").filter(|_| error.code == Code::DuplicateKey);
+            let shown = index.map_or_else(|| error.code.name(), |(index, _)| index.to_owned());
+            *error = Error::new(error.code, format!("{shown}; only a user who may read the collection is told more"));
         }
     }
+}
+
+/// These speak of the command, of names and definitions, or of the cluster.
+fn quotes_no_document(code: Code) -> bool {
+    const NAMES: &str = "AlreadyInitialized BadValue CannotCreateIndex CannotDropShardKeyIndex ClusterTimeFailsRateLimiter \
+        CommandNotSupported CommandNotSupportedOnView ConflictingOperationInProgress DatabaseDifferCase ExceededTimeLimit \
+        FailedToParse HostUnreachable IllegalOperation IndexBuildAborted IndexKeySpecsConflict IndexNotFound IndexOptionsConflict \
+        IngressRequestRateLimitExceeded Interrupted InvalidIndexSpecificationOption InvalidNamespace InvalidOptions LockTimeout \
+        Location40413 Location40414 Location40415 MaxTimeMSExpired NamespaceExists NamespaceNotFound NamespaceNotSharded \
+        NoSuchTransaction NotImplemented OperationNotSupportedInTransaction OutOfDiskSpace OutcomeUnknown PermitRevoked \
+        RangeOverlapConflict ShardNotFound SnapshotTooOld SnapshotUnavailable TypeMismatch Unauthorized UnknownReplWriteConcern \
+        ZoneNotFound ZoneStillInUse";
+    let name = code.name();
+    NAMES.split_whitespace().any(|listed| listed == name)
 }
 
 /// A rename hands the documents to the readers of the new name, and of any view on it.

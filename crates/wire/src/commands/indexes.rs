@@ -1,7 +1,7 @@
 //! Making, dropping and listing indexes.
 
 use bson::RawBsonRef;
-use waybill_document::{Code, Error, IndexSpec, field, trusted};
+use waybill_document::{Code, Error, IndexSpec, trusted};
 use waybill_protocol::Document;
 use waybill_router::{IndexChoice, Operation, Result};
 
@@ -35,11 +35,7 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
     }
-    let is_partial = |spec: &Document| field(trusted(spec), "partialFilterExpression").is_some();
-    if specs.iter().any(is_partial) && !call.may_probe_documents(&namespace) {
-        let message = "a partial index shows which documents match its filter, so it takes the right to read them";
-        return Err(Error::new(Code::Unauthorized, message).into());
-    }
+    call.require_for_indexes(&namespace, &specs)?;
     let created = operation.create_indexes(&namespace, specs).await?;
     call.reply.count("numIndexesBefore", created.indexes_before as u64);
     call.reply.count("numIndexesAfter", created.indexes_after as u64);

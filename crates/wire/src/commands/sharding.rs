@@ -1,6 +1,7 @@
 //! Groups, which MongoDB calls shards, and the ranges of collections that they own.
 
 use bson::{RawBsonRef, RawDocumentBuf};
+use waybill_catalog::Action;
 use waybill_document::{Code, Error};
 use waybill_protocol::Document;
 use waybill_router::{Operation, RangeChoice, Result};
@@ -173,6 +174,8 @@ pub(super) async fn locate(call: &mut Call<'_>, operation: &mut Operation) -> Re
     let namespace = call.namespace()?;
     let keys: Vec<Document> = call.arguments.required("keys")?;
     call.finish_arguments()?;
+    // Ranges are split at documents' keys, which could be found by halving.
+    call.require(|user| user.may_on(Action::Read, &namespace) || user.may_on_cluster(Action::Monitor))?;
     let groups = operation.locate(&namespace, &keys).await?;
     call.reply.array("groups", groups.iter().map(String::as_str), Writer::string);
     Ok(())
