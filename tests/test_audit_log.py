@@ -12,6 +12,7 @@ from unittest import mock
 
 import bson
 import pytest
+import raw
 from bson.raw_bson import RawBSONDocument
 from harness import WAYBILL, Cluster, eventually, fails, free_ports
 from pymongo import MongoClient
@@ -193,3 +194,10 @@ def test_a_router_without_a_directory_uses_standard_error(audited, tmp_path):
                 router.terminate()
     events = [json.loads(line)["event"] for line in (tmp_path / "log").read_text().splitlines()]
     assert events == ["routerStarted", "login", "dropDatabase", "dropDatabase", "routerStopped"]
+
+
+def test_a_stranger_is_refused_before_anything_is_counted(audited, admin):
+    find = {"find": "orders", "filter": {"planted": 1}, "showRecordId": True, "apiVersion": "1", "apiStrict": True}
+    with raw.Connection(audited.ports[0]) as stranger:
+        assert [stranger.command("shop", find)["code"] for _ in range(3)] == [13] * 3
+    assert "planted" not in str(admin.admin.aggregate([{"$queryStats": {}}]).to_list())

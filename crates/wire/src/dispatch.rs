@@ -156,10 +156,6 @@ async fn run(
         streams,
         grounds,
     };
-    let outline = Outline::of_call(command, &call);
-    connection.shape_key.set(ShapeKey::of(outline, &mut connection.host.shape_scratch.borrow_mut()));
-    stable_api::check(&call)?;
-
     if connection.enforces_access() {
         if let Some(account) = call.stale_account(command) {
             let mode = call.options.context(connection.time_shown.get())?.mode;
@@ -174,6 +170,10 @@ async fn run(
             worker.sleep(connection.host.shared.roleless.take_turn(worker.now().instant)?).await;
         }
     }
+
+    let outline = Outline::of_call(command, &call);
+    connection.shape_key.set(ShapeKey::of(outline, &mut connection.host.shape_scratch.borrow_mut()));
+    stable_api::check(&call)?;
 
     if connection.host.shared.leaving.is_set() {
         Box::pin(crate::leaving::delay(command, &call)).await;
