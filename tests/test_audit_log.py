@@ -201,3 +201,23 @@ def test_a_stranger_is_refused_before_anything_is_counted(audited, admin):
     with raw.Connection(audited.ports[0]) as stranger:
         assert [stranger.command("shop", find)["code"] for _ in range(3)] == [13] * 3
     assert "planted" not in str(admin.admin.aggregate([{"$queryStats": {}}]).to_list())
+
+
+def with_repeats(*fields):
+    encoded = b"".join(bson.encode(field)[4:-1] for field in fields) + b"\0"
+    return RawBSONDocument((len(encoded) + 4).to_bytes(4, "little") + encoded)
+
+
+def test_a_repeated_field_hides_no_change(audited, admin):
+    out = [{"aggregate": "a", "explain": False, "pipeline": None, "cursor": {}}, {"pipeline": [{"$out": "b"}], "$db": "shop"}]
+    with raw.Connection(audited.ports[0]) as connection:
+        for fields in out, [{"drop": "ledger", "$db": "scratch"}, {"$db": "shop"}]:
+            connection.send(raw.message(with_repeats(*fields).raw))
+            assert connection.receive()["code"] == 40413
+    with fails(2, mentioning="twice"):
+        admin.shop.command("createIndexes", "ttl", indexes=[with_repeats({"key": {"at": 1}, "name": "at"}, {"key": {"other": 1}})])
+    padded = {f"pad{number}": 1 for number in range(70)} | {"key": {"at": 1}, "name": "at", "expireAfterSeconds": 0}
+    admin.shop.command("createIndexes", "ttl", indexes=[padded], ignoreUnknownIndexOptions=True)
+    assert records(audited, "collections", target="ttl")[0]["arguments"]["indexes"][0]["expireAfterSeconds"] == 0
+    admin.shop.ttl.aggregate([{"$out": {"db": "other", "coll": "ledger"}}])
+    assert [record["outcome"] for record in records(audited, "collections", out="other.ledger")] == ["began", "ok"]

@@ -2,6 +2,7 @@
 //!
 //! Invariant: no option is silently ignored or coerced. A command takes each field as the type that it must have, even
 //! one that changes nothing here, and `finish` refuses the command, naming the field, if any is left.
+//! No name comes twice, so whatever looks a field up sees the value that the command goes by.
 
 use bson::raw::CStr;
 use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
@@ -40,6 +41,7 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
 /// More than any command has, and few enough that a hostile one costs little.
 const FIELDS_MAX: usize = 64;
 
+const REPEATED_FIELD: Code = Code(40413);
 const UNKNOWN_FIELD: Code = Code(40415);
 const MISSING_FIELD: Code = Code(40414);
 
@@ -66,6 +68,9 @@ impl<'a> Arguments<'a> {
     pub(crate) fn push(&mut self, name: &'a str, value: RawBsonRef<'a>) -> Result<()> {
         if self.fields.len() == FIELDS_MAX {
             return Err(Error::new(Code::FailedToParse, format!("{} has too many fields", self.owner)));
+        }
+        if self.peek(name).is_some() {
+            return Err(self.repeated(name));
         }
         self.fields.push((name, value));
         Ok(())
@@ -153,6 +158,10 @@ impl<'a> Arguments<'a> {
 
     pub(crate) fn unknown(&self, name: &str) -> Error {
         Error::new(UNKNOWN_FIELD, format!("BSON field '{}.{name}' is an unknown or repeated field.", self.owner))
+    }
+
+    pub(crate) fn repeated(&self, name: &str) -> Error {
+        Error::new(REPEATED_FIELD, format!("BSON field '{}.{name}' is a duplicate field", self.owner))
     }
 
     pub(crate) fn missing(&self, name: &str) -> Error {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use smallvec::SmallVec;
 use waybill_catalog::Action;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
 use waybill_protocol::{SessionId, TransactionId};
@@ -221,10 +222,15 @@ fn read_fields(message: &Message) -> Result<(&str, RawBsonRef<'_>, Options<'_>, 
     let (name, subject) = fields.next().ok_or_else(|| Error::new(Code::CommandNotFound, "no such command: ''"))??;
     let mut options = Options::default();
     let mut arguments = Arguments::empty(name.as_str(), &message.body);
+    let mut taken = SmallVec::<[&str; 8]>::new();
     for field in fields {
-        let (name, value) = field?;
-        if !options.take(name.as_str(), value, &arguments)? {
-            arguments.push(name.as_str(), value)?;
+        let (name, value) = field.map(|(name, value)| (name.as_str(), value))?;
+        if !options.take(name, value, &arguments)? {
+            arguments.push(name, value)?;
+        } else if taken.contains(&name) {
+            return Err(arguments.repeated(name));
+        } else {
+            taken.push(name);
         }
     }
     Ok((name.as_str(), subject, options, arguments))

@@ -10,7 +10,7 @@ use std::task::Poll;
 use bson::{Bson, Document, RawBsonRef, RawDocument};
 use futures::future::LocalBoxFuture;
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, field, trusted};
+use waybill_document::{Code, Error, trusted};
 use waybill_router::Result;
 
 use super::{AuditRecord, Category};
@@ -39,26 +39,33 @@ pub(crate) struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
+    /// For a command that is a change whatever its arguments.
     pub(crate) fn of(command: &Command, call: &Call<'a>) -> Option<Box<Self>> {
-        let mut record = call.connection.audit_record(category(command, call)?, "abandoned", call.message);
+        Some(Self::found(category(command, call)?, call, Document::new()))
+    }
+
+    /// For a handler that has parsed its command and found it to be one. `effect` says what it will do.
+    pub(crate) fn found(category: Category, call: &Call<'a>, effect: Document) -> Box<Self> {
+        let mut record = call.connection.audit_record(category, "abandoned", call.message);
+        record.details.extend(effect);
         let body = trusted(&call.message.body);
         let mut describe = || {
             match body.iter().flatten().next() {
                 Some((_, target @ RawBsonRef::String(_))) => _ = record.details.insert("target", shown(target)),
-                Some((_, target @ RawBsonRef::Document(_))) if command.name == "changeSettings" => {
-                    record.details.insert("target", whole(command.name, target)?);
+                Some((_, target @ RawBsonRef::Document(_))) if record.event == "changeSettings" => {
+                    record.details.insert("target", whole(record.event, target)?);
                 }
                 _ => {}
             }
             arguments(body, true).map(|arguments| record.details.insert("arguments", arguments))
         };
         let refusal = describe().err();
-        Some(Box::new(Self { connection: call.connection, record, has_begun: false, refusal }))
+        Box::new(Self { connection: call.connection, record, has_begun: false, refusal })
     }
 
     /// Requests leave only after the task has yielded. So a handler that fails without waiting has changed nothing, and
     /// leaves no record, or else users who may change nothing could fill the log.
-    pub(crate) async fn around(mut self: Box<Self>, mut handler: LocalBoxFuture<'_, Result<()>>) -> Result<()> {
+    pub(crate) async fn around<T>(mut self: Box<Self>, mut handler: LocalBoxFuture<'_, Result<T>>) -> Result<T> {
         if let Some(refusal) = self.refusal.take() {
             return Err(refusal.into());
         }
@@ -89,11 +96,7 @@ impl Drop for Change<'_> {
 /// A command that is not listed counts as a change to the cluster, so that a new one is not missed.
 fn category(command: &Command, call: &Call) -> Option<Category> {
     if !matches!(command.kind, Kind::Other | Kind::Test) {
-        let replaces_collection = || {
-            let last = call.arguments.peek("pipeline")?.as_array()?.into_iter().flatten().last()?;
-            field(last.as_document()?, "$out")
-        };
-        return (command.name == "aggregate" && replaces_collection().is_some()).then_some(Category::Collections);
+        return None;
     }
     match command.name {
         "count" | "explain" | "locate" | "validate" | "ping" | "isdbgrid" | "profile" | "logout" | "fsync" => None,
@@ -115,10 +118,14 @@ fn category(command: &Command, call: &Call) -> Option<Category> {
 fn arguments(document: &RawDocument, is_command: bool) -> Result<Document, Error> {
     let fields = document.iter().flatten().skip(is_command.into()).map(|(name, value)| (name.as_str(), value));
     let is_in = |list: &str, name: &str| list.split_whitespace().any(|listed| listed == name);
-    let fields = fields.filter(|(name, _)| !name.starts_with('$') && !is_in(GENERIC, name)).take(FIELDS_MAX);
+    let fields = fields.filter(|(name, _)| !name.starts_with('$') && !is_in(GENERIC, name));
+    // An index's unknown options may be ignored, so they must not crowd out the rest.
+    let fields = fields.enumerate().filter(|(place, (name, _))| *place < FIELDS_MAX || is_in(SHOWN, name));
+    let mut names = BTreeSet::new();
     let index = |spec| arguments(spec, false).map(Bson::Document);
-    let fields = fields.map(|(name, value)| {
+    let fields = fields.map(|(_, (name, value))| {
         let value = match value {
+            _ if !names.insert(name) => return Err(Error::new(Code::BadValue, format!("{name} is given twice"))),
             // An index's filter has values.
             RawBsonRef::Array(specs) if name == "indexes" && is_command => {
                 if specs.into_iter().nth(INDEXES_MAX).is_some() {

@@ -1,13 +1,14 @@
 //! Queries, and the cursors that they leave.
 
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, doc};
 use waybill_catalog::{Action, LOCAL_DATABASE};
 use waybill_document::{Access, Code, Collation, Error, Filter, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
-use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
+use waybill_router::{Batch, Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
 use super::{CONFIG_DATABASE, changes, config, explain, sources, variables};
 use crate::arguments::Arguments;
+use crate::audit::{Category, Change};
 use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
@@ -111,18 +112,34 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     for (joined, _) in namespaces(call.database, stages.iter().map(|stage| trusted(stage))) {
         check_kept(operation, &joined).await?;
     }
-    let batch = if changes::is_change_stream(&stages) {
-        Box::pin(changes::watch(call, operation, &namespace, &stages, batching)).await?
-    } else if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
-        operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
-    } else if call.database == CONFIG_DATABASE {
-        let given = config::read_by(operation, &namespace, &stages).await?;
-        operation.aggregate_over(&namespace, given, &stages, batching).await?
+    let batch = if let Some((target, _)) = reached.iter().find(|(_, access)| *access == Access::Replace) {
+        let change = Change::found(Category::Collections, call, doc! { "out": format!("{target:.255}") });
+        change.around(Box::pin(run_pipeline(call, operation, &namespace, &stages, hint, batching))).await?
     } else {
-        operation.aggregate(&namespace, &stages, hint, batching).await?
+        run_pipeline(call, operation, &namespace, &stages, hint, batching).await?
     };
     reply::first_batch(call.reply, &namespace, &batch, snapshot_time(call, operation));
     Ok(())
+}
+
+async fn run_pipeline(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    namespace: &str,
+    stages: &[Document],
+    hint: Option<Document>,
+    batching: Batching,
+) -> Result<Batch> {
+    if changes::is_change_stream(stages) {
+        Box::pin(changes::watch(call, operation, namespace, stages, batching)).await
+    } else if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
+        operation.aggregate_over(namespace, [(namespace.to_owned(), documents)].into(), &stages[1..], batching).await
+    } else if call.database == CONFIG_DATABASE {
+        let given = config::read_by(operation, namespace, stages).await?;
+        operation.aggregate_over(namespace, given, stages, batching).await
+    } else {
+        operation.aggregate(namespace, stages, hint, batching).await
+    }
 }
 
 pub(super) fn is_output_stage(stage: &Document) -> bool {
