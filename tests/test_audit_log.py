@@ -221,3 +221,13 @@ def test_a_repeated_field_hides_no_change(audited, admin):
     assert records(audited, "collections", target="ttl")[0]["arguments"]["indexes"][0]["expireAfterSeconds"] == 0
     admin.shop.ttl.aggregate([{"$out": {"db": "other", "coll": "ledger"}}])
     assert [record["outcome"] for record in records(audited, "collections", out="other.ledger")] == ["began", "ok"]
+
+
+def test_only_the_kill_of_anothers_cursor_is_recorded(audited, admin):
+    admin.shop.crates.insert_many([{} for _ in range(3)])
+    admin.admin.command("createUser", "browser", pwd="hush", roles=["readAnyDatabase"])
+    with audited.router(0, username="browser", password="hush") as browser:
+        ids = [owner.shop.command("find", "crates", batchSize=1)["cursor"]["id"] for owner in (admin, browser)]
+        for cursor in ids:
+            assert admin.shop.command("killCursors", "crates", cursors=[cursor])["cursorsKilled"] == [cursor]
+    assert [record["cursors"] for record in records(audited, "cluster", event="killCursors", outcome="ok")] == [ids[1:]]

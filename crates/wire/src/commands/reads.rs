@@ -1,5 +1,7 @@
 //! Queries, and the cursors that they leave.
 
+use std::collections::BTreeSet;
+
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, doc};
 use waybill_catalog::{Action, LOCAL_DATABASE};
 use waybill_document::{Access, Code, Collation, Error, Filter, field, namespaces, trusted};
@@ -215,12 +217,17 @@ pub(super) async fn kill_cursors(call: &mut Call<'_>) -> Result<()> {
     call.subject::<&str>()?;
     let cursors: Vec<i64> = call.arguments.required("cursors")?;
     call.finish_arguments()?;
-    if let Some(owner) = call.connection.owner() {
-        let are_own = cursors.iter().all(|id| !call.worker().is_foreign_cursor(CursorId(*id), &owner));
-        call.require(|user| are_own || user.may_run(Action::ManageHosts, "killAnyCursor"))?;
-    }
-    let (killed, not_found): (Vec<_>, Vec<_>) =
-        cursors.into_iter().partition(|id| call.worker().kill_cursor(CursorId(*id)));
+    let (worker, owner) = (call.worker(), call.connection.owner());
+    let kill = async { Ok(cursors.iter().copied().partition(|id| worker.kill_cursor(CursorId(*id)))) };
+    let is_foreign = |id: &&i64| owner.is_some_and(|owner| worker.is_foreign_cursor(CursorId(**id), &owner));
+    let foreign = BTreeSet::from_iter(cursors.iter().filter(is_foreign));
+    let (killed, not_found): (Vec<_>, Vec<_>) = if foreign.is_empty() {
+        kill.await?
+    } else {
+        call.require(|user| user.may_run(Action::ManageHosts, "killAnyCursor"))?;
+        let effect = doc! { "cursors": Vec::from_iter(foreign) };
+        Change::found(Category::Cluster, call, effect).around(Box::pin(kill)).await?
+    };
     call.reply.array("cursorsKilled", killed, Writer::long).array("cursorsNotFound", not_found, Writer::long);
     call.reply.array("cursorsAlive", [], Writer::long).array("cursorsUnknown", [], Writer::long);
     Ok(())
