@@ -231,3 +231,14 @@ def test_only_the_kill_of_anothers_cursor_is_recorded(audited, admin):
         for cursor in ids:
             assert admin.shop.command("killCursors", "crates", cursors=[cursor])["cursorsKilled"] == [cursor]
     assert [record["cursors"] for record in records(audited, "cluster", event="killCursors", outcome="ok")] == [ids[1:]]
+
+
+def test_a_manager_steers_the_balancer_through_config_and_is_recorded(audited, admin):
+    admin.admin.command("shardCollection", "shop.pallets", key={"_id": 1})
+    admin.admin.command("createUser", "manager", pwd="hush", roles=["clusterManager"])
+    with audited.router(0, username="manager", password="hush") as manager:
+        manager.config.settings.update_one({"_id": "balancer"}, {"$set": {"stopped": True}}, upsert=True)
+        manager.config.settings.update_one({"_id": "chunksize"}, {"$set": {"value": 7}}, upsert=True)
+        manager.config.collections.update_one({"_id": "shop.pallets"}, {"$set": {"noBalance": True}})
+    for effect in {"stopped": True}, {"chunkSize": 7}, {"collection": "shop.pallets", "noBalance": True}:
+        assert [record["outcome"] for record in records(audited, "cluster", user="manager@admin", **effect)] == ["began", "ok"]

@@ -20,7 +20,7 @@ use waybill_router::{Account, Operation, Owner, Tenant, WriteOp};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
-use crate::commands::{Command, Kind};
+use crate::commands::{CONFIG_DATABASE, Command, Kind};
 use crate::connection::Connection;
 use privileges::{Need, narrow_action, need_of};
 pub(crate) use ration::Ration;
@@ -169,6 +169,10 @@ impl Call<'_> {
         match need {
             Need::Nothing | Need::Login => true,
             Need::Database(action) => user.may(action, self.database),
+            // Its handlers change the cluster, and no document.
+            Need::Collection(_) if (command, self.database) == ("update", CONFIG_DATABASE) => {
+                user.may_on_cluster(Action::ManageCluster)
+            }
             Need::Collection(actions) => actions.iter().copied().any(on_subject),
             Need::FormerCollection => user.may_on_cluster(Action::Backup) && on_subject(Action::Read),
             Need::Modify => on_subject(Action::Read) && [Action::Update, Action::Remove].into_iter().any(on_subject),

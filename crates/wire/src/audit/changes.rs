@@ -19,8 +19,8 @@ use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 
 /// The arguments whose values are recorded. Of any other there is only the name.
-const SHOWN: &str = "acceptDataLoss authenticationRestrictions chunkSize dropTarget expireAfterSeconds global group hidden \
-    index key name op privileges roles stopped to toShard undo unique validationAction validationLevel viewOn";
+const SHOWN: &str = "acceptDataLoss authenticationRestrictions chunkSize dropTarget enableBalancing expireAfterSeconds \
+    global group hidden index key name op privileges roles stopped to toShard undo unique validationAction validationLevel viewOn";
 /// Every command may have these, and the ones that begin with `$`.
 const GENERIC: &str = "apiDeprecationErrors apiStrict apiVersion lsid maxTimeMS readConcern writeConcern";
 const VALUE_BYTES_MAX: usize = 16 << 10;

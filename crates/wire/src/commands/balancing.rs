@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawBsonRef, RawDocument, doc};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{MoveProgress, Operation, RemovalState, Result};
 
 use super::key_zones::write_misplaced;
+use crate::audit::{Category, Change};
 use crate::call::Call;
 use crate::writer::Writer;
 
@@ -46,21 +47,28 @@ pub(super) async fn update_settings(
     call.require(|user| user.may_on_cluster(Action::ManageCluster))?;
     call.arguments.ignore::<bool>(&["ordered"])?;
     call.finish_arguments()?;
+    let (mut range_mib, mut stopped) = (None, None);
     for statement in updates.iter().map(|statement| trusted(statement)) {
         let (filter, update) = (statement.get_document("q").map_err(Error::from)?, document(statement, "u"));
         let fields = update.and_then(|update| document(update, "$set")).or(update);
         for (name, value) in fields.into_iter().flatten().flatten() {
             match (filter.get_str("_id").unwrap_or_default(), name.as_str()) {
                 (_, "_id") => {}
-                ("chunksize", "value") => operation.set_range_mib(number(value)?).await?,
+                ("chunksize", "value") => range_mib = Some(number(value)?),
                 ("balancer", "stopped") => {
-                    operation
-                        .set_balancer_stopped(value.as_bool().map_or_else(|| number(value).map(|it| it != 0), Ok)?)
-                        .await?
+                    stopped = Some(value.as_bool().map_or_else(|| number(value).map(|it| it != 0), Ok)?);
                 }
                 (setting, name) => return Err(Error::unsupported(format_args!("the setting {setting}.{name}")).into()),
             }
         }
+    }
+    if let Some(mib) = range_mib {
+        let change = Change::found(Category::Cluster, call, doc! { "chunkSize": mib });
+        change.around(Box::pin(operation.set_range_mib(mib))).await?;
+    }
+    if let Some(stopped) = stopped {
+        let change = Change::found(Category::Cluster, call, doc! { "stopped": stopped });
+        change.around(Box::pin(operation.set_balancer_stopped(stopped))).await?;
     }
     call.reply.count("n", updates.len() as u64).count("nModified", updates.len() as u64);
     Ok(())

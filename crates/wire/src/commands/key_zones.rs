@@ -1,11 +1,12 @@
 //! Key zones, and turning one collection's balancing off.
 
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawBsonRef, RawDocument, doc};
 use waybill_catalog::{Action, GroupEntry, Misplaced, STAGING_DATABASE, database_of};
 use waybill_document::{Error, trusted};
 use waybill_protocol::Document;
 use waybill_router::{Operation, Result};
 
+use crate::audit::{Category, Change};
 use crate::call::{Call, writable};
 use crate::writer::Writer;
 
@@ -68,7 +69,9 @@ pub(super) async fn update_collections(
     for (namespace, is_off) in changes.ok_or_else(other)? {
         if operation.describe_collection(writable(namespace)?).await?.is_some_and(|it| it.shard_key.is_some()) {
             matched += 1;
-            modified += u64::from(operation.set_collection_balancing(namespace, !is_off).await?);
+            let change = Change::found(Category::Cluster, call, doc! { "collection": namespace, "noBalance": is_off });
+            modified +=
+                u64::from(change.around(Box::pin(operation.set_collection_balancing(namespace, !is_off))).await?);
         }
     }
     call.reply.count("n", matched).count("nModified", modified);
