@@ -242,3 +242,16 @@ def test_a_manager_steers_the_balancer_through_config_and_is_recorded(audited, a
         manager.config.collections.update_one({"_id": "shop.pallets"}, {"$set": {"noBalance": True}})
     for effect in {"stopped": True}, {"chunkSize": 7}, {"collection": "shop.pallets", "noBalance": True}:
         assert [record["outcome"] for record in records(audited, "cluster", user="manager@admin", **effect)] == ["began", "ok"]
+
+
+def test_refused_commands_push_no_record_out(audited, admin):
+    log = audited.directory / "audit/router-0/collections.log"
+    admin.admin.command("createUser", "vandal", pwd="hush", roles=["readWriteAnyDatabase"])
+    with audited.router(0, username="vandal", password="hush") as vandal:
+        vandal.shop.ledger.drop()
+        for count in 300, 70, 70, 70:
+            indexes = [{"key": {f"field{number}": 1}, "name": f"{number}" + "\x01" * 16_000} for number in range(count)]
+            assert not vandal.shop.command("createIndexes", "scratch", indexes=indexes, check=False)["ok"]
+        vandal.shop.crates.drop()
+    assert log.stat().st_size < 2 << 20
+    assert [record["target"] for record in records(audited, "collections", user="vandal@admin", outcome="ok")] == ["ledger", "crates"]

@@ -26,6 +26,16 @@ const GENERIC: &str = "apiDeprecationErrors apiStrict apiVersion lsid maxTimeMS 
 const VALUE_BYTES_MAX: usize = 16 << 10;
 /// For roles, privileges and settings. It is all the room that one database's users and roles have.
 const GRANT_BYTES_MAX: usize = 4 << 20;
+const RECORD_BYTES_MAX: usize = GRANT_BYTES_MAX + (64 << 10);
+/// The errors after which a change may have been made, or may yet be.
+const UNKNOWN_OUTCOMES: [Code; 6] = [
+    Code::ExceededTimeLimit,
+    Code::HostUnreachable,
+    Code::InternalError,
+    Code::Interrupted,
+    Code::MaxTimeMSExpired,
+    Code::OutcomeUnknown,
+];
 const FIELDS_MAX: usize = 64;
 const INDEXES_MAX: usize = 1000;
 
@@ -57,7 +67,12 @@ impl<'a> Change<'a> {
                 }
                 _ => {}
             }
-            arguments(body, true).map(|arguments| record.details.insert("arguments", arguments))
+            record.details.insert("arguments", arguments(body, true)?);
+            if record.details.to_vec()?.len() > RECORD_BYTES_MAX {
+                let message = format!("the names, keys and grants in one command may take {GRANT_BYTES_MAX} bytes");
+                return Err(Error::new(Code::BadValue, message));
+            }
+            Ok(())
         };
         let refusal = describe().err();
         Box::new(Self { connection: call.connection, record, has_begun: false, refusal })
@@ -75,13 +90,20 @@ impl<'a> Change<'a> {
             let is_rejected = matches!(&polled, Poll::Ready(Err(error)) if error.cause.code != Code::MaxTimeMSExpired);
             if !self.has_begun && !is_rejected {
                 self.has_begun = true;
-                self.connection.host.shared.audit(AuditRecord { outcome: "began", ..self.record.clone() });
+                self.connection.host.shared.audit(AuditRecord {
+                    outcome: "began",
+                    is_attempt: true,
+                    ..self.record.clone()
+                });
             }
             polled
         })
         .await;
         self.record.outcome = if result.is_ok() { "ok" } else { "failed" };
-        result.inspect_err(|error| _ = self.record.details.insert("code", error.cause.code.0))
+        result.inspect_err(|error| {
+            self.record.is_attempt = !UNKNOWN_OUTCOMES.contains(&error.cause.code);
+            self.record.details.insert("code", error.cause.code.0);
+        })
     }
 }
 

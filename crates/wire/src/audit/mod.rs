@@ -23,6 +23,8 @@ pub struct AuditRecord {
     /// A command's name, or `login`.
     pub event: &'static str,
     pub outcome: &'static str,
+    /// Of a change that has been refused, or may yet be. Any that may have taken effect ends with a record that is not.
+    pub is_attempt: bool,
     pub user: Option<String>,
     pub client: IpAddr,
     pub details: Document,
@@ -62,7 +64,15 @@ impl Shared {
         let user = attempt.user_exists.then(|| attempt.name.to_string());
         let mut details = connection.map(Connection::audit_details).unwrap_or_default();
         details.insert("through", attempt.through);
-        self.audit(AuditRecord { category, event: "login", outcome, user, client: attempt.address, details });
+        self.audit(AuditRecord {
+            category,
+            event: "login",
+            outcome,
+            is_attempt: false,
+            user,
+            client: attempt.address,
+            details,
+        });
     }
 }
 
@@ -75,7 +85,7 @@ impl Connection {
         let (outline, mut details) = (Outline::of(message), self.audit_details());
         details.insert("namespace", outline.namespace());
         let user = self.login.borrow().account.as_ref().map(|account| account.name.to_string());
-        AuditRecord { category, event: outline.name(), outcome, user, client: self.address, details }
+        AuditRecord { category, event: outline.name(), outcome, is_attempt: false, user, client: self.address, details }
     }
 
     fn audit_details(&self) -> Document {

@@ -13,6 +13,12 @@ pub(super) struct Files {
     unsynced: Option<File>,
 }
 
+pub(super) enum Room {
+    SameFile,
+    NewFile,
+    OldestDeleted,
+}
+
 impl Files {
     pub(super) fn open(path: PathBuf, bytes_max: u64) -> io::Result<Self> {
         let mut files = Self { path, bytes_max, unsynced: None };
@@ -23,17 +29,18 @@ impl Files {
         }
     }
 
-    /// Begins a new file if this one is full. Returns whether that has cost the oldest.
-    pub(super) fn make_room(&mut self) -> io::Result<bool> {
-        if self.bytes_max == 0 || self.current()?.metadata()?.len() < self.bytes_max {
-            return Ok(false);
+    /// Begins a new file if this one has no room for so many bytes.
+    pub(super) fn make_room(&mut self, bytes: u64) -> io::Result<Room> {
+        let length = self.current()?.metadata()?.len();
+        if self.bytes_max == 0 || length == 0 || length + bytes <= self.bytes_max {
+            return Ok(Room::SameFile);
         }
         self.unsynced = None;
         let of_age = |age| if age == 0 { self.path.clone() } else { self.path.with_added_extension(format!("{age}")) };
         // A gap, which an operator leaves by taking a file away, is filled first.
         let gap = (1..=OLDER_FILES).find(|&age| !of_age(age).exists());
         (0..gap.unwrap_or(OLDER_FILES)).rev().try_for_each(|age| fs::rename(of_age(age), of_age(age + 1)))?;
-        Ok(gap.is_none())
+        Ok(gap.map_or(Room::OldestDeleted, |_| Room::NewFile))
     }
 
     /// Whole or not at all, since half a line would spoil the next.

@@ -3,6 +3,7 @@
 //! Invariant: no record goes missing unnoticed. Each category numbers its own, refusals that are left out are counted in
 //! a later one, and the deletion of an old file is itself recorded.
 
+mod attempts;
 mod files;
 mod ration;
 
@@ -20,12 +21,15 @@ use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 use waybill_wire::{AuditRecord, Category};
 
-use self::files::Files;
+use self::attempts::Attempts;
+use self::files::{Files, Room};
 use self::ration::{Ration, Source};
 use crate::Settings;
 use crate::log_file::LogFile;
 use crate::metrics::Page;
 
+/// A line's timestamp, category and sequence.
+const HEADING_BYTES: usize = 110;
 const RATION_SECONDS: u64 = 10;
 /// A browser sends its password with every request, and is recorded once in so long.
 const CONSOLE_VISIT_SECONDS: u64 = 600;
@@ -45,6 +49,7 @@ pub(super) struct AuditLog {
 struct Stream {
     files: Option<Files>,
     sequence: i64,
+    attempts: Attempts,
 }
 
 impl AuditLog {
@@ -75,7 +80,8 @@ impl AuditLog {
                 let opened = std::fs::create_dir_all(dir).and_then(open);
                 opened.with_context(|| format!("cannot write the audit log in {}; see audit_dir", dir.display()))
             });
-            Ok(Mutex::new(Stream { files: files.transpose()?, sequence: 0 }))
+            let attempts = Attempts::new(settings.audit_file_mib << 20);
+            Ok(Mutex::new(Stream { files: files.transpose()?, sequence: 0, attempts }))
         };
         Ok(Self {
             router: router.to_owned(),
@@ -98,10 +104,19 @@ impl AuditLog {
             _ => true,
         };
         if is_wanted {
-            let AuditRecord { category, event, outcome, user, client, details } = record;
-            let mut fields = doc! { "event": event, "outcome": outcome, "user": user, "client": client.to_string() };
+            let AuditRecord { category, event, outcome, is_attempt, user, client, details } = record;
+            let mut fields = doc! { "event": event, "outcome": outcome, "user": &user, "client": client.to_string() };
             fields.extend(details);
-            self.write(category, fields);
+            // Without the outcome, a change's two lines are of one size.
+            let bytes = self.bytes_of(&fields) - outcome.len() as u64;
+            let stream = &self.streams[category as usize];
+            let is_admitted = stream.lock().attempts.admit(user, is_attempt, bytes);
+            if is_admitted {
+                self.write(category, fields);
+            } else {
+                let record = self.numbered(&mut stream.lock(), category, fields);
+                self.write_to_standard_error(record);
+            }
         }
     }
 
@@ -130,9 +145,12 @@ impl AuditLog {
     }
 
     fn write(&self, category: Category, fields: Document) {
+        let bytes = self.bytes_of(&fields);
         let mut stream = self.streams[category as usize].lock();
-        match stream.files.as_mut().map(Files::make_room) {
-            Some(Ok(true)) => {
+        match stream.files.as_mut().map(|files| files.make_room(bytes)) {
+            Some(Ok(Room::NewFile)) => stream.attempts.begin_file(),
+            Some(Ok(Room::OldestDeleted)) => {
+                stream.attempts.begin_file();
                 self.files_deleted.inc();
                 tracing::warn!(
                     category = category.name(),
@@ -141,12 +159,17 @@ impl AuditLog {
                 self.append(&mut stream, category, doc! { "event": "oldestFileDeleted" });
             }
             Some(Err(error)) => self.note_failure(&error),
-            Some(Ok(false)) | None => {}
+            Some(Ok(Room::SameFile)) | None => {}
         }
         self.append(&mut stream, category, fields);
     }
 
-    fn append(&self, stream: &mut Stream, category: Category, fields: Document) {
+    /// No fewer than its line takes.
+    fn bytes_of(&self, fields: &Document) -> u64 {
+        (line(fields).len() + self.router.len() + HEADING_BYTES) as u64
+    }
+
+    fn numbered(&self, stream: &mut Stream, category: Category, fields: Document) -> Document {
         stream.sequence += 1;
         // Of a fixed width, so that sorting the lines of several files puts them in order.
         let mut timestamp = String::new();
@@ -158,11 +181,20 @@ impl AuditLog {
             "router": &self.router,
         };
         record.extend(fields);
+        record
+    }
+
+    fn append(&self, stream: &mut Stream, category: Category, fields: Document) {
+        let record = self.numbered(stream, category, fields);
         match stream.files.as_mut().map(|files| files.append(&line(&record))) {
             Some(Ok(())) => return,
             Some(Err(error)) => self.note_failure(&error),
             None => {}
         }
+        self.write_to_standard_error(record);
+    }
+
+    fn write_to_standard_error(&self, mut record: Document) {
         // As every other line of a log in JSON has.
         record.extend(doc! { "level": "INFO", "message": "audit" });
         if self.standard_error.writer().write_all(line(&record).as_bytes()).is_err() {
@@ -221,6 +253,7 @@ mod tests {
             category,
             event: "login",
             outcome: "ok",
+            is_attempt: false,
             user: None,
             client: client.to_be_bytes().into(),
             details,
@@ -257,6 +290,26 @@ mod tests {
         let logins = read(dir.path(), "logins");
         assert_eq!((read(dir.path(), "users").len(), log.files_deleted.get()), (1, 2));
         assert_eq!(logins.iter().filter(|line| line["event"] == "oldestFileDeleted").count(), 2);
-        assert!(logins.iter().map(|line| line["sequence"].as_u64().unwrap()).eq(23..=72));
+        assert!(logins.iter().map(|line| line["sequence"].as_u64().unwrap()).eq(21..=72));
+    }
+
+    #[test]
+    fn refused_changes_displace_nothing_however_many_they_are() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = open(dir.path());
+        let change = |user: &str, end, filler: usize| {
+            for outcome in ["began", end] {
+                let plain = record(Category::Collections, 1, doc! { "filler": "x".repeat(filler) });
+                log.record(AuditRecord { outcome, is_attempt: outcome != "ok", user: Some(user.into()), ..plain });
+            }
+        };
+        (0..500).for_each(|_| change("clerk", "ok", 0));
+        (0..40).for_each(|_| change("clerk", "failed", 500));
+        change("clerk", "ok", 500);
+        change("other", "failed", 0);
+        let lines = read(dir.path(), "collections");
+        let count = |field, value| lines.iter().filter(|line| line[field] == value).count();
+        assert_eq!((count("outcome", "ok"), count("user", "other")), (501, 2));
+        assert!(count("outcome", "began") > 500 && count("outcome", "failed") < 30);
     }
 }
