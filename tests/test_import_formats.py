@@ -113,17 +113,81 @@ UNREADABLE = [
     ("tariffs.jsonl", "\ufeff\r\n", "is empty"),
     ("tariffs.csv", "_id,name,zip\n", "is empty"),
     ("tariffs.csv", "a,a.b\n1,2", "two columns"),
+    ("tariffs.csv", 'sku,vessel,crates\nA,"Nordic Star,1\nB,Aurora,2\nC,"Baltic Queen",3\n', "row 2 (byte 18): a quotation"),
+    ("tariffs.csv", 'sku,vessel\nA,"Nordic "Star""\n', "not doubled"),
+    ("tariffs.csv", 'sku,vessel\nA, "Aurora"\n', "a space comes before"),
+    ("tariffs.csv", "sku;weight, kg\nA;1,5\n", "--delimiter"),
+    ("tariffs.csv", "sku\tweight, kg\nA\t1,5\n", "--delimiter"),
+    ("tariffs.csv", "Tariffs\nsku;cents\nA;1\n", "--delimiter"),
+    ("tariffs.tsv", '"_id"\t"owner"\n"P1"\t"Meier"\n', "--format csv --delimiter tab"),
+    ("tariffs.tsv", '_id\towner\nP1\t"Meier, Hans"\n', "--format csv --delimiter tab"),
+    ("tariffs.tsv", "crates\tweight\n1.200\t1,5\n", "thousands"),
+    ("tariffs.csv", "Tariffs, March\n\nsku,place\nA,Oslo\n", "title"),
+    ("tariffs.csv", "Tariffs,,\nPrinted today,,\n,,\n" + TABLE, "title"),
+    ("tariffs.csv", '"Tariffs, March"\n' + TABLE, "title"),
+    ("tariffs.csv", "Larkspur Ltd.,,\n" + TABLE, "title"),
+    ("tariffs.csv", "name\nMalm\ud800\n".encode("utf-16", "surrogatepass"), "damaged"),
+    ("tariffs.csv", "name\nMalmö".encode("utf-16")[:-1], "damaged"),
     ("dump", ARCHIVE[:-40], "cut short"),
     ("dump", ARCHIVE.replace(b"S19", b"S91"), "checksum"),
 ]
 
 
-def test_nothing_is_replaced_by_a_file_that_is_not_whole(own, client, load):
+@pytest.mark.parametrize(("name", "content", "cause"), UNREADABLE, ids=range(len(UNREADABLE)))
+def test_nothing_is_replaced_by_a_file_that_is_not_whole(client, load, name, content, cause):
     client.yard.tariffs.insert_one({"_id": "live"})
-    for name, content, cause in UNREADABLE:
-        assert cause in load(name, content, "--drop", succeeds=False)
-        assert cause == "E11000" or cause in load(name, content, "--dry-run", "--drop", succeeds=False)
-        assert ids(client.yard.tariffs.find()) == ["live"], cause
+    assert cause in load(name, content, "--drop", succeeds=False)
+    assert cause == "E11000" or cause in load(name, content, "--dry-run", "--drop", succeeds=False)
+    assert ids(client.yard.tariffs.find()) == ["live"]
+    assert not [name for name in client.yard.list_collection_names() if name.startswith("tmp.")]
+
+
+def test_a_doubt_about_a_table_can_be_settled(client, load):
+    for name, content, flags, wanted in [
+        ("a.tsv", '_id\n"x"\n', ["--keep-quotes"], {"_id": '"x"'}),
+        ("b.tsv", '"_id"\t"n"\n"x"\t1\n', ["--format", "csv", "--delimiter", "tab"], {"_id": "x", "n": 1}),
+        ("c.csv", "_id,in;out\n1,2\n", ["--delimiter", ","], {"_id": 1, "in;out": 2}),
+        ("d.tsv", '_id\tweight, kg\n1\t"net" 1,5\n', [], {"_id": 1, "weight, kg": '"net" 1,5'}),
+    ]:
+        load(name, content, *flags)
+        assert found(client.yard[name[0]]) == [wanted]
+    assert "--delimiter" in load("e.csv", "A;1,5\n", "--fields", "sku,weight", succeeds=False)
+
+
+@pytest.mark.parametrize("bad", ["0", "0,Rome, IT"])
+def test_a_bad_first_row_is_reported_by_its_number_like_any_other(client, load, bad):
+    assert "row 4 (byte 14)" in load("ports.csv", f"_id,name\r\n\r\n\r\n{bad}\r\n1,Oslo\r\n", succeeds=False)
+    assert ids(client.yard.ports.find()) == [1]
+
+
+def test_no_number_or_code_is_changed(client, load):
+    texts, numbers = ["12345678901234567.89", "1e-999", "0E1234", "12E3"], ["2.50", "1e-07", "1.23E+05", "0.10000000000000001", "0.0"]
+    load("lots.csv", "_id,v\n" + "".join(f"{id},{text}\n" for id, text in enumerate(texts + numbers)))
+    assert [it["v"] for it in found(client.yard.lots)] == [*texts, *map(float, numbers)]
+
+
+def test_no_typed_value_is_changed(client, load):
+    for kind, bad, good, wanted in [
+        ("double()", "1e999", "1e3", 1000),
+        ("date(02.01.2006 15 -0700)", "04.03.00 08 +0000", "04.03.2024 08 +0000", AT),
+        ("date_ms(yyyy-M-d H)", "24-3-4 8", "2024-3-4 8", AT),
+        ("date_oracle(DD MON YYYY HH24)", "04 MAR 24 08", "04 MAR 2024 08", AT),
+    ]:
+        assert "row 2" in load("typed.csv", f"v.{kind}\n{bad}\n{good}\n", "--columns-have-types", succeeds=False)
+        assert client.yard.typed.distinct("v") == [wanted]
+        client.yard.typed.drop()
+
+
+def test_bson_is_told_from_gzip_by_its_bytes(client, load):
+    like_gzip = bson.encode({"_id": 1, "text": "x" * 559_878})
+    assert like_gzip[:4] == gzip.compress(b"")[:4]
+    for content in like_gzip, gzip.compress(like_gzip, mtime=0):
+        load("scans.bson", content, "--drop")
+        assert ids(client.yard.scans.find()) == [1]
+
+
+def test_nothing_is_replaced_by_a_pipe_that_is_cut_short(own, client):
+    client.yard.tariffs.insert_one({"_id": "live"})
     waybill("import", "--uri", own.uri, "--from", "-", "-d", "yard", "-c", "tariffs", "--drop", given=LINES[:-9], succeeds=False)
     assert ids(client.yard.tariffs.find()) == ["live"]
     assert not [name for name in client.yard.list_collection_names() if name.startswith("tmp.")]

@@ -17,7 +17,7 @@ endings were passed over in silence. The four `tests/bugs/import_*` scripts of t
 | Spool to a temporary file | The same, but for the pipe. |
 | **Load beside the old collection, and rename** | Chosen. It covers all of those, and the old one serves meanwhile. The cluster holds both for a while. |
 
-One bad record keeps every collection as it was, since half a dump replaced is worse than none. A refused index does not: no document is lost by it, and a dump
+One bad record keeps every collection as it was, since half a dump replaced is worse than none. A refused index does not, [unless it is unique](../bugs/backups/bug-import_drop_replaces_a_collection_without_its_unique_index.md): no document is lost by it, and a dump
 with a text index could otherwise never be loaded twice.
 
 ## Where a JSON record ends
@@ -30,8 +30,8 @@ A wrong guess: that the parser always says "unfinished" of a value that is cut a
 
 ## CSV
 
-- The `csv` crate ends an open quotation at the end of the file without an error, so a cut file would have replaced a collection. A last row is appended,
-  and must come out by itself. The first attempt asked the reader whether it was done, which it says only one call later.
+- The `csv` crate ends an open quotation at the end of the file without an error, so a cut file would have replaced a collection. A last row was appended,
+  and had to come out by itself; now [each row is compared with its text](../bugs/backups/bug-stray_quote_swallows_csv_rows_silently.md). The first attempt asked the reader whether it was done, which it says only one call later.
 - mongoimport turns `007` into 7. That loses postcodes in silence, so only what JSON would call a number becomes one.
 - A semicolon is not guessed. A header of one column that holds one gets a message that names `--delimiter`.
 

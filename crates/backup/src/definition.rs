@@ -35,7 +35,12 @@ pub(crate) struct ShardKeys(BTreeMap<String, Document>);
 impl ShardKeys {
     /// Absent if our roles do not allow it.
     pub(crate) fn list(client: &mut Client) -> Result<Option<Self>> {
-        let entries = match client.all("config", &rawdoc! {"find": "collections"}) {
+        Self::matching(client, rawdoc! {})
+    }
+
+    /// `filter` is for `config.collections`.
+    pub(crate) fn matching(client: &mut Client, filter: RawDocumentBuf) -> Result<Option<Self>> {
+        let entries = match client.all("config", &rawdoc! {"find": "collections", "filter": filter}) {
             Err(error) if code_of(&error) == Some(UNAUTHORIZED) => return Ok(None),
             entries => entries.context("cannot list the shard keys")?,
         };
@@ -124,6 +129,10 @@ impl Definition {
         field(&self.options, "viewOn").is_some()
     }
 
+    pub(crate) fn is_time_series(&self) -> bool {
+        field(&self.options, "timeseries").is_some()
+    }
+
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
         self.create_by(client, rawdoc! {"create": self.name.as_str()})
     }
@@ -190,12 +199,16 @@ impl Definition {
     pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
         self.shard(client)?;
         for index in client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?.iter().skip(1) {
-            match change(client, &self.database, doc! {"dropIndexes": &self.name, "index": index.get_str("name")?}) {
-                Err(error) if code_of(&error) == Some(INDEX_NOT_FOUND) => {}
-                outcome => outcome?,
-            }
+            self.drop_index(client, index)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn drop_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
+        match change(client, &self.database, doc! {"dropIndexes": &self.name, "index": index.get_str("name")?}) {
+            Err(error) if code_of(&error) == Some(INDEX_NOT_FOUND) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Gives each group an equal run of these ranges. If that is refused, the balancer spreads them later.
@@ -227,7 +240,7 @@ impl Definition {
     pub(crate) fn rename(&self, client: &mut Client, to: &Self, replaces: bool) -> Result<()> {
         let command = doc! {"renameCollection": self.namespace(), "to": to.namespace(), "dropTarget": replaces};
         change(client, ADMIN, command).or_else(|error| match to.look_up(client)? {
-            Some(found) if found.uuid == self.uuid => Ok(()),
+            Some(found) if found.uuid == self.uuid && self.uuid.is_some() => Ok(()),
             _ => Err(error),
         })
     }

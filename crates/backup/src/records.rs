@@ -86,7 +86,7 @@ pub(crate) fn cut_document(input: &mut impl Read, first: [u8; 4]) -> Result<Vec<
 }
 
 /// A file's last record.
-pub(crate) fn unreadable_from(position: Position, error: anyhow::Error) -> Record {
+pub(crate) fn unreadable_from<T>(position: Position, error: anyhow::Error) -> (Position, Result<T>) {
     (position, Err(anyhow!("{error:#}; the rest of the file cannot be read")))
 }
 

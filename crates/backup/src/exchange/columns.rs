@@ -10,6 +10,8 @@ use jiff::tz::Offset;
 
 /// Deeper than any document may be.
 const DEPTH_MAX: usize = 200;
+/// No double has more, when it is written out exactly.
+const DOUBLE_DIGITS_MAX: usize = 767;
 
 /// The parts of each kind of date layout, as `strptime` has them. Of two that begin alike, the longer is first.
 #[rustfmt::skip]
@@ -89,6 +91,10 @@ impl Column {
         &self.name
     }
 
+    pub(super) fn is_untyped(&self) -> bool {
+        matches!(self.kind, Kind::Auto)
+    }
+
     pub(super) fn set(&self, mut document: &mut Document, value: Bson) {
         let mut path = self.name.split('.');
         let last = path.next_back().expect("a split gives at least one part");
@@ -106,7 +112,12 @@ impl Column {
             Kind::String => text.into(),
             Kind::Int32 => Bson::Int32(bare.parse()?),
             Kind::Int64 => Bson::Int64(bare.parse()?),
-            Kind::Double => Bson::Double(bare.parse()?),
+            Kind::Double => {
+                let number: f64 = bare.parse()?;
+                let is_in_range = number.is_finite() && number != 0.0 || significant_digits(bare).is_empty();
+                ensure!(is_in_range, "it is too large or too small for a double");
+                Bson::Double(number)
+            }
             Kind::Decimal => Bson::Decimal128(bare.parse().ok().context("it is no decimal of 34 digits or fewer")?),
             Kind::Boolean => match bare.to_ascii_lowercase().as_str() {
                 "true" | "1" => true.into(),
@@ -122,7 +133,7 @@ impl Column {
 
     /// Once, for a column whose type is guessed. `1,200` or a row of totals is stored as it is, which may not be what was meant.
     pub(super) fn warn_of_surprises(&self, text: &str, value: &Bson) {
-        if !matches!(self.kind, Kind::Auto) || text.is_empty() || self.has_warned.get() {
+        if !self.is_untyped() || text.is_empty() || self.has_warned.get() {
             return;
         }
         let is_text = value.as_str().is_some();
@@ -137,13 +148,13 @@ impl Column {
         eprintln!("warning: at {text:?}, the column {} {surprise}", self.name);
     }
 
-    /// A number, if it is written as JSON writes one. So `007`, `+4930` and a whole number too long to keep stay text.
+    /// A number, if it is written as JSON writes one. So `007`, `+4930`, `12E3` and a number too long to keep stay text.
     pub(super) fn guess(text: &str) -> Bson {
         let bare = text.trim();
         let number = serde_json::from_str::<serde_json::Number>(bare).ok();
         let value = number.and_then(|number| match number.as_i64() {
             Some(whole) => Some(i32::try_from(whole).map_or(Bson::Int64(whole), Bson::Int32)),
-            None => number.as_f64().filter(|_| bare.contains(['.', 'e', 'E'])).map(Bson::Double),
+            None => number.as_f64().filter(|&double| is_written_as(double, bare)).map(Bson::Double),
         });
         value.unwrap_or_else(|| text.into())
     }
@@ -170,6 +181,25 @@ impl Kind {
     }
 }
 
+/// Whether a program that had this double might write this text. Codes such as `12E3` have neither a point nor a sign.
+fn is_written_as(double: f64, text: &str) -> bool {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, ""));
+    let digits = significant_digits(mantissa);
+    let is_kept = match digits.len().checked_sub(1) {
+        None => significant_digits(exponent).is_empty(),
+        Some(places) => [format!("{double:e}"), format!("{double:.*e}", places.min(DOUBLE_DIGITS_MAX))]
+            .iter()
+            .any(|written| significant_digits(written) == digits),
+    };
+    is_kept && (mantissa.contains('.') || exponent.starts_with(['+', '-']))
+}
+
+fn significant_digits(number: &str) -> String {
+    let digits =
+        String::from_iter(number.chars().take_while(|it| !matches!(it, 'e' | 'E')).filter(char::is_ascii_digit));
+    digits.trim_matches('0').to_owned()
+}
+
 fn translate(mut layout: &str, parts: &[(&str, &str)]) -> String {
     let mut format = String::new();
     while let Some(letter) = layout.chars().next() {
@@ -187,6 +217,12 @@ fn date(text: &str, format: &str) -> Result<DateTime> {
     let zoned = text.strip_suffix('Z').filter(|_| format.ends_with('z'));
     let zoned = zoned.map(|time| format!("{time}{}", if format.ends_with(":z") { "+00:00" } else { "+0000" }));
     let parsed = jiff::fmt::strtime::parse(format, zoned.as_deref().unwrap_or(text))?;
+    // `%Y` takes fewer digits too.
+    if let Some((before, _)) = format.split_once("%Y") {
+        let (_, start) = jiff::fmt::strtime::BrokenDownTime::parse_prefix(before, text)?;
+        let digits = text.bytes().skip(start).take_while(u8::is_ascii_digit).count();
+        ensure!(digits >= 4, "its year must have four digits, as the column's layout does");
+    }
     let time = parsed.offset().unwrap_or(Offset::UTC).to_timestamp(parsed.to_datetime()?)?;
     Ok(DateTime::from_millis(time.as_millisecond()))
 }

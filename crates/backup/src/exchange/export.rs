@@ -1,16 +1,15 @@
-//! `waybill export`. Each collection is read at a time of its own, as by mongodump. A file has its name only when whole.
+//! `waybill export`. Each collection is read at a time of its own, as by mongodump.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use flate2::Compression;
-use flate2::write::GzEncoder;
 
 use super::input;
-use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
+use super::layout::{METADATA, Name, STANDARD_STREAM, UNFINISHED, is_internal, stem_of, write_metadata};
+use super::output::Output;
 use crate::client::{Client, Target, code_of};
 use crate::definition::{Definition, STAGING, ShardKeys, UNAUTHORIZED, list_databases};
 use crate::directories::{create_directory, sync_path_to};
@@ -96,20 +95,26 @@ impl ExportArgs {
             progress: Progress::new(0, None),
             problems: Problems::default(),
         };
-        let work = |client: &mut Client, definition: &Definition, _: &Failure| {
-            let written = if is_single {
-                export.write_file(&self.out, |output| export.write_documents(client, definition, output))
-            } else {
-                export.write_collection(client, definition)
-            };
-            match written {
-                // A collection named `system.` is closed to ordinary roles, and so is no part of their database.
-                Err(error) if !is_single && is_internal(definition) && code_of(&error) == Some(UNAUTHORIZED) => {
-                    eprintln!("Skipping {}, which this user may not read.", definition.namespace());
-                    Ok(())
-                }
-                written => written.with_context(|| format!("cannot export {}", definition.namespace())),
+        if !is_single {
+            export.begin_directory(&definitions)?;
+        }
+        let write = |client: &mut Client, definition: &Definition| {
+            if is_single {
+                return export.write_documents(client, definition, &self.out);
             }
+            match export.write_collection(client, definition) {
+                // A collection named `system.` is closed to ordinary roles, and so is no part of their database.
+                Err(error) if is_internal(definition) && code_of(&error) == Some(UNAUTHORIZED) => {
+                    eprintln!("Skipping {}, which this user may not read.", definition.namespace());
+                }
+                Ok(true) => {}
+                unfinished => return unfinished.map(drop),
+            }
+            fs::remove_file(export.path(definition, UNFINISHED))?;
+            Ok(File::open(self.out.join(&definition.database))?.sync_all()?)
+        };
+        let work = |client: &mut Client, definition: &Definition, _: &Failure| {
+            write(client, definition).with_context(|| format!("cannot export {}", definition.namespace()))
         };
         let connect = |number| Client::new(&deployment, number);
         export.progress.show_during("Exporting", || share(&definitions, self.jobs, connect, work))?;
@@ -131,67 +136,95 @@ impl ExportArgs {
 }
 
 impl Export<'_> {
-    fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<()> {
-        let (directory, stem) = (self.args.out.join(&definition.database), stem_of(&definition.name));
-        ensure!(!definition.database.contains(['/', '.']), "that is not a database's name");
-        create_directory(&directory, 0o777)?;
-        let path = |ending| directory.join(format!("{stem}{ending}{}", if self.is_compressed { ".gz" } else { "" }));
-        if definition.kind != "view" {
-            let ending = if self.format == Format::Bson { ".bson" } else { ".jsonl" };
-            self.write_file(&path(ending), |output| self.write_documents(client, definition, output))?;
-        }
-        match write_metadata(definition, self.is_from_waybill) {
-            Ok(text) => self.write_file(&path(METADATA), |output| Ok(output.write_all(text.as_bytes())?))?,
-            Err(problem) => self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem),
-        }
-        Ok(())
+    fn path(&self, definition: &Definition, ending: &str) -> PathBuf {
+        self.args.out.join(&definition.database).join(stem_of(&definition.name) + ending)
     }
 
-    fn write_documents(&self, client: &mut Client, definition: &Definition, output: &mut dyn Write) -> Result<()> {
-        let filter = self.args.query.clone().unwrap_or_default();
-        let find = rawdoc! {"find": definition.name.as_str(), "filter": filter};
-        client.each(&definition.database, &find, |document| {
-            match self.format {
-                Format::Bson => output.write_all(document.as_bytes())?,
-                Format::Json => match json::write(document) {
-                    Ok(line) => writeln!(output, "{line}")?,
-                    Err(problem) => {
-                        self.problems.report(format_args!("{}, _id {}", definition.namespace(), id(document)), problem);
-                        return Ok(());
-                    }
-                },
+    /// Marks every collection as unfinished, since the directory may have an earlier export's files.
+    fn begin_directory(&self, definitions: &[Definition]) -> Result<()> {
+        for together in definitions.chunk_by(|one, other| one.database == other.database) {
+            let database = &together[0].database;
+            ensure!(!database.contains(['/', '.']), "{database} is not a database's name");
+            create_directory(&self.args.out.join(database), 0o777)?;
+            for mark in together.iter().map(|definition| self.path(definition, UNFINISHED)) {
+                File::create(&mark).with_context(|| format!("cannot create {}", mark.display()))?;
             }
-            self.progress.add(1, document.as_bytes().len() as u64);
-            Ok(())
-        })?;
-        // A collection that has been renamed since it was listed reads as empty.
-        let is_same = definition.look_up(client)?.is_some_and(|now| now.uuid == definition.uuid);
-        ensure!(is_same, "it was dropped or renamed during the export");
+            if self.args.collection.is_none() {
+                hide_stale_files(&self.args.out.join(database), together)?;
+            }
+            sync_path_to(&self.path(&together[0], UNFINISHED))?;
+        }
+        for entry in fs::read_dir(&self.args.out).into_iter().flatten().flatten().filter(|_| self.args.db.is_none()) {
+            if entry.path().is_dir() && definitions.iter().all(|it| entry.file_name() != *it.database) {
+                eprintln!("warning: {} is not of this export, but an import would read it", entry.path().display());
+            }
+        }
         Ok(())
     }
 
-    fn write_file(&self, path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
-        if path == STANDARD_STREAM {
-            return self.write_stream(&mut io::stdout().lock(), fill);
+    /// Says whether its metadata was written.
+    fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<bool> {
+        let path = |ending| self.path(definition, &format!("{ending}{}", if self.is_compressed { ".gz" } else { "" }));
+        if definition.kind != "view" {
+            self.write_documents(
+                client,
+                definition,
+                &path(if self.format == Format::Bson { ".bson" } else { ".jsonl" }),
+            )?;
         }
-        let unfinished = path.with_file_name(format!(".{}.partial", bson::oid::ObjectId::new()));
-        let mut file = File::create(&unfinished).with_context(|| format!("cannot create {}", path.display()))?;
-        let written = self.write_stream(&mut file, fill).and_then(|()| Ok(file.sync_all()?));
-        written.and_then(|()| Ok(fs::rename(&unfinished, path)?)).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
-        sync_path_to(path)
+        let report =
+            |problem| self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem);
+        let Ok(text) = write_metadata(definition, self.is_from_waybill).map_err(report) else { return Ok(false) };
+        Output::to(&path(METADATA), self.is_compressed, |output| output.push(text.as_bytes())).map(|()| true)
     }
 
-    fn write_stream(&self, output: &mut dyn Write, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
-        let mut output = BufWriter::with_capacity(1 << 16, output);
-        if self.is_compressed {
-            let mut encoder = BufWriter::with_capacity(1 << 16, GzEncoder::new(&mut output, Compression::fast()));
-            fill(&mut encoder)?;
-            encoder.into_inner().map_err(|error| error.into_error())?.finish()?;
-        } else {
-            fill(&mut output)?;
-        }
-        Ok(output.flush()?)
+    fn write_documents(&self, client: &mut Client, definition: &Definition, path: &Path) -> Result<()> {
+        let filter = self.args.query.clone().unwrap_or_default();
+        let (find, mut left_out) = (rawdoc! {"find": definition.name.as_str(), "filter": filter}, 0);
+        Output::to(path, self.is_compressed, |output| {
+            client.each(&definition.database, &find, |document| {
+                match self.format {
+                    Format::Bson => output.push(document.as_bytes())?,
+                    Format::Json => match json::write(document) {
+                        Ok(line) => output.push((line + "\n").as_bytes())?,
+                        Err(problem) => {
+                            let place = format!("{}, _id {}", definition.namespace(), id(document));
+                            self.problems.report(place, problem);
+                            left_out += 1;
+                            return Ok(());
+                        }
+                    },
+                }
+                self.progress.add(1, document.as_bytes().len() as u64);
+                Ok(())
+            })?;
+            // A collection that has been renamed since it was listed reads as empty.
+            let is_same = definition.look_up(client)?.is_some_and(|now| now.uuid == definition.uuid);
+            ensure!(is_same, "it was dropped or renamed during the export");
+            if left_out > 0 {
+                // It is not JSON, so an import loads the rest, and replaces nothing with it.
+                output.push(format!("This export lacks {left_out} of the documents.\n").as_bytes())?;
+            }
+            Ok(())
+        })
     }
+}
+
+/// Those of collections that have been dropped since an earlier export. They may be the last copy, so they are kept.
+fn hide_stale_files(directory: &Path, definitions: &[Definition]) -> Result<()> {
+    let is_view = BTreeMap::from_iter(definitions.iter().map(|it| (stem_of(&it.name), it.is_view())));
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    let files = Vec::from_iter(paths.iter().filter_map(|path| Some((Name::of(path)?, path))));
+    let dumped =
+        BTreeSet::from_iter(files.iter().filter(|(name, _)| name.format.is_none()).map(|(name, _)| &name.stem));
+    for (name, path) in &files {
+        if dumped.contains(&name.stem) && is_view.get(&name.stem).is_none_or(|&it| it && name.format.is_some()) {
+            let hidden = path.with_file_name(format!(".{}.dropped", path.file_name().unwrap_or_default().display()));
+            eprintln!("warning: {} is of a collection that has gone. It is now {}", path.display(), hidden.display());
+            fs::rename(path, hidden)?;
+        }
+    }
+    Ok(())
 }
 
 fn id(document: &RawDocument) -> String {

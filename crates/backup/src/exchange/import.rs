@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bson::Document;
 use parking_lot::Mutex;
-use waybill_client::Deployment;
+use waybill_client::{Deployment, UriDatabase};
 
 use super::archive::Archive;
 use super::dry_run;
@@ -17,7 +17,7 @@ use super::dumped_keys::DumpedKeys;
 use super::input::{Format, Input, TextOptions};
 use super::layout::{Name, STANDARD_STREAM, is_internal, remove_storage_options};
 use super::load::{Load, Loaded, Loader};
-use super::replacement::Replacement;
+use super::replacement::{NONE_REPLACED, Replacement};
 use super::sources::{Choice, Contents, Source};
 use crate::client::{Client, InsertMode, Target};
 use crate::definition::{Definition, STAGING, list_names};
@@ -35,7 +35,7 @@ pub struct ImportArgs {
     /// a .bson, .json, .jsonl, .csv or .tsv file, with or without .gz; or - for standard input
     #[arg(long, aliases = ["dir", "file", "in", "archive"], value_name = "PATH", value_parser = local_path())]
     from: PathBuf,
-    /// The database to load into [default: the name of each file's directory]. Of a whole dump, only this database
+    /// The database to load into [default: the one in --uri, or else the name of each file's directory]. Of a whole dump, only this database
     #[arg(long, short, visible_alias = "database")]
     db: Option<String>,
     /// The collection to load one file into [default: the file's name]. Of a directory or an archive, only this collection
@@ -87,6 +87,7 @@ impl ImportArgs {
         }
         let deployment = self.target.connect()?;
         let mut client = Client::new(&deployment, 0)?;
+        client.stop_at_losses(true);
         let jobs = self.plan(&mut client, sources, &problems).context("nothing was changed")?;
 
         let mode =
@@ -97,13 +98,16 @@ impl ImportArgs {
             None => self.load_files(&deployment, &loader, &jobs),
         });
         replace(&mut client, &jobs, loaded)?;
+        // This fails if a group has been lost, with whatever it had been given.
+        jobs.first().map(|job| client.join_changes(&job.source.definition.database)).transpose()?;
         println!("Imported {} documents into {} collections", loader.progress.documents(), jobs.len());
         problems.verdict()
     }
 
     fn find_sources(&self, problems: &Problems) -> Result<(Vec<Source>, Option<Archive>)> {
-        let choice =
-            Choice { database: self.db.as_deref(), collection: self.collection.as_deref(), format: self.format };
+        let in_uri = if self.db.is_some() { None } else { self.target.database()? };
+        let database = self.db.as_deref().or(in_uri.as_ref().map(|it| it.name.as_str()));
+        let choice = Choice { database, collection: self.collection.as_deref(), format: self.format };
         let path = &self.from;
         ensure!(path == STANDARD_STREAM || path.exists(), "{} does not exist", path.display());
         let (mut sources, archive) = match (!path.is_dir()).then(|| Input::open(path)).transpose()? {
@@ -117,6 +121,19 @@ impl ImportArgs {
         };
         for Source { definition, .. } in sources.extract_if(.., |source| source.is_mongodbs_own) {
             eprintln!("Skipping {}, which is MongoDB's own.", definition.namespace());
+        }
+        if let Some(UriDatabase { name, is_for_login }) = &in_uri {
+            ensure!(
+                !is_for_login || !sources.iter().any(|source| source.is_moved),
+                "--uri may name {name} for the login alone, or as where these files go: give --db, or ?authSource={name}"
+            );
+            eprintln!("Importing as with --db {name}, since --uri names that database.");
+        }
+        if let Some(mark) = sources.iter().find_map(Source::unfinished_mark).filter(|_| self.drop) {
+            bail!(
+                "{} shows that an export did not finish, so the files beside it may be old or incomplete",
+                mark.display()
+            );
         }
         ensure!(!sources.is_empty(), "{} has nothing to import", path.display());
         for source in &mut sources {
@@ -215,26 +232,23 @@ fn replace(client: &mut Client, jobs: &[Job], loaded: Result<Vec<Option<Loaded>>
         let replacing =
             jobs.iter().zip(loaded).filter_map(|(job, loaded)| Some((job, job.replacement.as_ref()?, loaded)));
         let check = |(job, replacement, loaded): (_, _, Option<Loaded>)| {
-            let loaded = loaded
-                .filter(|it| it.is_whole)
-                .context("--drop needs a file of which every record can be read and stored");
-            Ok((job, replacement, loaded.with_context(|| Job::failure(job))?))
+            let loaded = loaded.filter(|it| it.is_whole).context(
+                "--drop needs a file of which every record can be read and stored, with its unique indexes and shard key",
+            );
+            Ok((replacement, loaded.with_context(|| Job::failure(job))?))
         };
         replacing.map(check).collect::<Result<Vec<_>>>()
     });
     let mut replacements = jobs.iter().filter_map(|job| job.replacement.as_ref()).peekable();
-    match whole {
-        Ok(whole) => whole.iter().try_for_each(|(job, replacement, loaded)| {
-            replacement.complete(client, loaded).with_context(|| job.failure())
-        }),
-        Err(error) if replacements.peek().is_none() => Err(error),
-        Err(error) => {
-            if let Err(error) = replacements.try_for_each(|replacement| replacement.abandon(client)) {
-                eprintln!("warning: collections named tmp.import.* are left, until this is run again: {error:#}");
-            }
-            Err(error.context("no collection was replaced"))
-        }
+    if replacements.peek().is_none() {
+        return whole.map(drop);
     }
+    whole.context(NONE_REPLACED).and_then(|whole| Replacement::complete_all(client, &whole)).inspect_err(|_| {
+        client.stop_at_losses(false);
+        if let Err(error) = replacements.try_for_each(|replacement| replacement.abandon(client)) {
+            eprintln!("warning: collections named tmp.import.* are left, until this is run again: {error:#}");
+        }
+    })
 }
 
 impl Job {

@@ -6,19 +6,18 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 use waybill_document::DOCUMENT_BYTES_MAX;
 
 use super::json_records::JsonRecords;
 use super::layout::{Name, STANDARD_STREAM};
 use super::table::{TableOptions, TableRecords};
+use super::text::Text;
 use crate::records::{ARCHIVE_MAGIC, Record, Records};
 
 /// A document's text can be several times its size.
 pub(super) const TEXT_BYTES_MAX: usize = 16 * DOCUMENT_BYTES_MAX;
-pub(super) const NOT_UTF8: &str = "it is not UTF-8: name the file's encoding, as in --encoding windows-1252";
-/// With deflate's number. No BSON file begins so, unless its first document has 559,903 bytes or more.
+/// With deflate's number.
 const GZIP_MAGIC: [u8; 3] = [0x1f, 0x8b, 8];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -58,14 +57,16 @@ impl Input {
                 Some(STANDARD_STREAM) => peek(io::stdin())?,
                 _ => peek(File::open(path)?)?,
             };
-            let is_compressed = match Name::of(path) {
-                Some(Name { format: Some(Format::Bson), is_compressed, .. }) => is_compressed,
+            let is_compressed = match (Name::of(path), &first[..]) {
+                // A document of 559,903 bytes begins as gzip does, and goes on with its first field's type.
+                (Some(Name { format: Some(Format::Bson), is_compressed, .. }), [_, _, _, 0, 1..=255]) => is_compressed,
+                (Some(Name { is_compressed, .. }), []) => is_compressed,
                 _ => first.starts_with(&GZIP_MAGIC),
             };
             if is_compressed {
                 (first, bytes) = peek(MultiGzDecoder::new(bytes))?;
             }
-            io::Result::Ok(Self { bytes, is_archive: first == ARCHIVE_MAGIC.to_le_bytes() })
+            io::Result::Ok(Self { bytes, is_archive: first.starts_with(&ARCHIVE_MAGIC.to_le_bytes()) })
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
@@ -74,32 +75,25 @@ impl Input {
         self,
         format: Format,
         options: &TextOptions,
+        replaces: bool,
     ) -> Result<Box<dyn Iterator<Item = Record> + '_>> {
         Ok(match format {
             Format::Bson => Box::new(Records::new(self.bytes)),
             Format::Json => Box::new(JsonRecords::new(self.text(options.encoding))),
             Format::Csv | Format::Tsv => {
-                Box::new(TableRecords::new(self.text(options.encoding), format, &options.table)?)
+                Box::new(TableRecords::new(self.text(options.encoding), format, &options.table, replaces)?)
             }
         })
     }
 
-    /// UTF-8 is passed on as it is, so that a bad byte is reported and not replaced.
-    pub(super) fn text(self, encoding: Option<&'static Encoding>) -> impl Read + use<> {
-        let encoding = encoding.filter(|&it| it != encoding_rs::UTF_8);
-        let mut builder = DecodeReaderBytesBuilder::new();
-        builder
-            .encoding(encoding)
-            .bom_override(true)
-            .utf8_passthru(encoding.is_none())
-            .strip_bom(true)
-            .build(self.bytes)
+    pub(super) fn text(self, encoding: Option<&'static Encoding>) -> Text<Bytes> {
+        Text::new(self.bytes, encoding.unwrap_or(encoding_rs::UTF_8))
     }
 }
 
-/// Its first four bytes, and all of it.
+/// Its first five bytes, and all of it.
 fn peek(mut input: impl Read + Send + 'static) -> io::Result<(Vec<u8>, Bytes)> {
     let mut first = Vec::new();
-    input.by_ref().take(4).read_to_end(&mut first)?;
+    input.by_ref().take(5).read_to_end(&mut first)?;
     Ok((first.clone(), Box::new(BufReader::with_capacity(1 << 16, Cursor::new(first).chain(input)))))
 }

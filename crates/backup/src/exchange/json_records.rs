@@ -9,7 +9,8 @@ use anyhow::{Result, anyhow, ensure};
 use bson::RawDocumentBuf;
 use serde::de::IgnoredAny;
 
-use super::input::{NOT_UTF8, TEXT_BYTES_MAX};
+use super::input::TEXT_BYTES_MAX;
+use super::text::NOT_TEXT;
 use crate::json;
 use crate::records::{Position, Record, check, unreadable_from};
 
@@ -76,7 +77,7 @@ impl<R: Read> JsonRecords<R> {
         let text = self.rest()[..length].trim_ascii_end();
         let document = match str::from_utf8(text) {
             Ok(_) => json::read(text).map_err(|error| self.locate(error)),
-            Err(_) => Err(anyhow!(NOT_UTF8)),
+            Err(_) => Err(anyhow!(NOT_TEXT)),
         };
         let position = self.next;
         self.pass(length);

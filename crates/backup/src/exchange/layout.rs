@@ -12,6 +12,8 @@ use crate::definition::{Definition, without};
 use crate::{hex, json};
 
 pub(super) const METADATA: &str = ".metadata.json";
+/// Ends the name of an empty file, which stands beside a collection's until its export has finished.
+pub(super) const UNFINISHED: &str = ".unfinished";
 pub(super) const STANDARD_STREAM: &str = "-";
 
 const ENDINGS: [(&str, Option<Format>); 7] = [

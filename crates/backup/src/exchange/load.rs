@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Cap, KeyPattern};
+use waybill_document::{Cap, field};
 
 use crate::client::{Batch, Client, InsertMode, code_of};
-use crate::definition::Definition;
+use crate::definition::{Definition, ShardKeys};
 use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::records::{Position, Record};
@@ -33,12 +33,12 @@ pub(super) struct Load<'a> {
     batch: Batch,
     positions: Vec<Position>,
     loaded: u64,
-    rejected: u64,
+    is_whole: bool,
 }
 
 pub(super) struct Loaded {
     pub(super) uuid: Option<Vec<u8>>,
-    /// No record was left out.
+    /// No record was left out, and neither was a unique index or the shard key.
     pub(super) is_whole: bool,
 }
 
@@ -58,7 +58,7 @@ impl Loader<'_> {
         }
         client.join_changes(&definition.database)?;
         let found = definition.look_up(client)?;
-        let is_new = found.is_none();
+        let (is_new, mut is_whole) = (found.is_none(), true);
         let target = match found {
             Some(found) if found.options == definition.options => found,
             Some(found) if !found.is_view() && !definition.is_view() => {
@@ -80,10 +80,13 @@ impl Loader<'_> {
                     return Ok(None);
                 }
                 drop_unlisted_indexes(client, definition)?;
-                self.shard(client, &namespace, definition)?;
+                is_whole = self.attempt(&namespace, "the shard key", shard(client, definition))?;
                 definition.look_up(client)?.context(CHANGED)?
             }
         };
+        if !is_new {
+            shard_existing(client, definition)?;
+        }
         Ok(Some(Load {
             loader: self,
             namespace,
@@ -94,16 +97,8 @@ impl Loader<'_> {
             batch: Batch::default(),
             positions: Vec::new(),
             loaded: 0,
-            rejected: 0,
+            is_whole,
         }))
-    }
-
-    fn shard(&self, client: &mut Client, namespace: &str, definition: &Definition) -> Result<()> {
-        // The key's own index comes first, lest sharding make one under another name, or without its lifetime.
-        for index in definition.secondary_indexes().filter(|index| is_on_shard_key(index, definition) == Some(true)) {
-            definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
-        }
-        self.attempt(namespace, "the shard key", definition.shard(client)).map(drop)
     }
 
     /// Says whether it succeeded. A refusal is reported, and any other error ends the import.
@@ -157,7 +152,7 @@ impl Load<'_> {
         if self.loader.mode.ordered {
             return Err(problem.context(place));
         }
-        self.rejected += 1;
+        self.is_whole = false;
         self.loader.problems.report(place, problem);
         Ok(())
     }
@@ -166,7 +161,7 @@ impl Load<'_> {
     pub(super) fn finish(mut self, client: &mut Client, late_key: Option<Document>) -> Result<Loaded> {
         client.join_changes(&self.definition.database)?;
         self.flush(client)?;
-        let Self { loader, namespace, mut definition, target, is_new, loaded, mut rejected, .. } = self;
+        let Self { loader, namespace, mut definition, target, is_new, loaded, mut is_whole, .. } = self;
         // Others may be deleting from a collection that was there before.
         if is_new && loaded > 0 && !target.has_expiry() {
             let count = target.count(client)?;
@@ -177,12 +172,12 @@ impl Load<'_> {
                 let problem = format!("its cap holds only the last {count} of its {loaded} documents");
                 ensure!(!loader.mode.ordered, problem);
                 loader.problems.report(&namespace, problem);
-                rejected += loaded - count;
+                is_whole = false;
             }
         }
         if is_new && definition.shard_key.is_none() && late_key.is_some() {
             definition.shard_key = late_key;
-            loader.shard(client, &namespace, &definition)?;
+            is_whole &= loader.attempt(&namespace, "the shard key", shard(client, &definition))?;
         }
         // Indexes come last, so that nothing expires during the load.
         let mut made = Vec::new();
@@ -191,6 +186,8 @@ impl Load<'_> {
             let what = format!("the index {}", name.unwrap_or_default());
             if loader.attempt(&namespace, &what, definition.create_index(client, index))? {
                 made.extend(name);
+            } else if field(index, "unique").is_some_and(|unique| unique.as_bool() != Some(false)) {
+                is_whole = false;
             }
         }
         let now = definition.look_up(client)?.filter(|now| now.uuid == target.uuid).context(CHANGED)?;
@@ -198,19 +195,61 @@ impl Load<'_> {
             let is_there = now.indexes.iter().any(|index| index.get_str("name").ok() == Some(name));
             ensure!(is_there, "{CHANGED}: it lacks the index {name}");
         }
-        Ok(Loaded { uuid: now.uuid, is_whole: rejected == 0 })
+        Ok(Loaded { uuid: now.uuid, is_whole })
     }
+}
+
+/// Makes a collection with the documents of another.
+pub(super) fn copy(client: &mut Client, from: &Definition, to: &Definition) -> Result<()> {
+    let (mode, problems) = (InsertMode { ordered: true, validated: true, restores: false }, Problems::default());
+    let loader = Loader { mode, progress: Progress::new(0, None), problems: &problems };
+    let mut load = loader.begin(client, to, None, from.name.as_ref())?.context(CHANGED)?;
+    let mut cursor = client.open(&from.database, &rawdoc! {"find": from.name.as_str()})?;
+    while let Some(batch) = cursor.next(client, &rawdoc! {})? {
+        for document in batch {
+            let position = Position::document(load.loaded + load.positions.len() as u64 + 1, 0);
+            load.add(client, (position, Ok(document.to_owned())))?;
+        }
+    }
+    load.finish(client, None).map(drop)
+}
+
+fn shard(client: &mut Client, definition: &Definition) -> Result<()> {
+    // Those that may serve the key come first, lest sharding make one of its own.
+    for index in definition.secondary_indexes().filter(|index| may_serve_shard_key(index, definition) == Some(true)) {
+        definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
+    }
+    definition.shard(client)
+}
+
+/// Only if it is empty, as when an application has just made it. Otherwise it stays as it is, with a warning.
+fn shard_existing(client: &mut Client, definition: &Definition) -> Result<()> {
+    let Some(key) = definition.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
+    let namespace = definition.namespace();
+    let keys = ShardKeys::matching(client, rawdoc! {"_id": namespace.as_str()})?;
+    if keys.and_then(|keys| keys.of(definition)).as_ref() == Some(key) {
+        return Ok(());
+    }
+    let is_sharded =
+        definition.count(client).and_then(|count| (count == 0).then(|| shard(client, definition)).transpose());
+    let reason = match is_sharded {
+        Ok(Some(())) => return Ok(()),
+        Ok(None) => "it has documents already".to_owned(),
+        Err(error) if code_of(&error).is_some() => error.to_string(),
+        Err(error) => return Err(error),
+    };
+    eprintln!("warning: {namespace} keeps its own shard key, if it has one, and is not given {key}: {reason}");
+    Ok(())
 }
 
 /// A new time series collection begins with an index, which the one that was dumped may have lost or replaced.
 fn drop_unlisted_indexes(client: &mut Client, definition: &Definition) -> Result<()> {
-    if definition.options.get_document("timeseries").is_err() || definition.indexes.is_empty() {
+    if !definition.is_time_series() || definition.indexes.is_empty() {
         return Ok(());
     }
     let made = definition.look_up(client)?.context(CHANGED)?;
     for index in made.secondary_indexes().filter(|index| !definition.indexes.contains(index)) {
-        let command = rawdoc! {"dropIndexes": definition.name.as_str(), "index": index.get_str("name")?};
-        client.change(&definition.database, &command)?;
+        definition.drop_index(client, index)?;
     }
     Ok(())
 }
@@ -223,8 +262,8 @@ fn with_id(document: RawDocumentBuf) -> RawDocumentBuf {
     }
 }
 
-/// By meaning, since some shells write 1 as a double.
-fn is_on_shard_key(index: &RawDocument, definition: &Definition) -> Option<bool> {
-    let shard_key = RawDocumentBuf::try_from(definition.shard_key.as_ref()?).ok()?;
-    Some(KeyPattern::parse(index.get_document("key").ok()?).ok()? == KeyPattern::parse(&shard_key).ok()?)
+fn may_serve_shard_key(index: &RawDocument, definition: &Definition) -> Option<bool> {
+    let mut paths = index.get_document("key").ok()?.iter().flatten().map(|(path, _)| path.as_str());
+    let begins_with_it = definition.shard_key.as_ref()?.keys().all(|path| paths.next() == Some(path));
+    Some(begins_with_it && (paths.next().is_none() || !index.get_bool("hidden").unwrap_or(false)))
 }

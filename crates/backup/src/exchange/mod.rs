@@ -10,9 +10,12 @@ mod input;
 mod json_records;
 mod layout;
 mod load;
+mod output;
 mod replacement;
+mod rows;
 mod sources;
 mod table;
+mod text;
 
 pub use export::ExportArgs;
 pub use import::ImportArgs;

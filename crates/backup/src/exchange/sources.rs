@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use super::archive::Archive;
 use super::dumped_keys::DumpedKeys;
 use super::input::{Format, Input, TextOptions};
-use super::layout::{Name, STANDARD_STREAM, apply_metadata, find_metadata, is_internal, is_prelude, read_metadata};
+use super::layout::{
+    Name, STANDARD_STREAM, UNFINISHED, apply_metadata, find_metadata, is_internal, is_prelude, read_metadata,
+};
 use crate::definition::Definition;
 use crate::problems::Problems;
 use crate::records::Record;
@@ -28,6 +30,8 @@ pub(super) struct Source {
     pub(super) opened: Mutex<Option<Input>>,
     /// Its name is one that MongoDB keeps for itself, and nothing says that it holds a user's documents.
     pub(super) is_mongodbs_own: bool,
+    /// It goes to another database than its directory's name says.
+    pub(super) is_moved: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +46,8 @@ pub(super) enum Contents {
 /// The files of one directory whose names say what they hold.
 struct Folder {
     database: String,
+    /// The name that a link leads to, under which the dump lists its shard keys.
+    dumped_as: String,
     files: Vec<(Name, PathBuf)>,
     keys: DumpedKeys,
 }
@@ -58,9 +64,7 @@ impl Source {
     pub(super) fn of_file(path: &Path, choice: Choice) -> Result<Self> {
         let mut source = match Name::of(path) {
             Some(Name { format: None, .. }) => bail!("{} is metadata: name the file of documents", path.display()),
-            Some(name) => {
-                Folder::read(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?.describe(path, &name)?
-            }
+            Some(name) => Folder::read(&path.with_file_name("."))?.describe(path, &name)?,
             None if choice.database.is_some() && choice.collection.is_some() => {
                 Self::new(Definition::default(), path, Contents::File(Format::Json), true)
             }
@@ -142,7 +146,8 @@ impl Source {
     ) -> Result<Box<dyn Iterator<Item = Record> + 'a>> {
         let Contents::File(format) = self.contents else { return Ok(Box::new(std::iter::empty())) };
         let input = self.opened.lock().take().map_or_else(|| Input::open(&self.path), Ok)?;
-        let records = input.records(format, options).with_context(|| format!("cannot read {}", self.path.display()));
+        let records =
+            input.records(format, options, replaces).with_context(|| format!("cannot read {}", self.path.display()));
         let mut records = records?.peekable();
         // It may have got as far as a byte order mark, a header or a bracket.
         let is_suspect = replaces && self.definition.kind.is_empty() && records.peek().is_none();
@@ -150,12 +155,18 @@ impl Source {
         Ok(Box::new(records))
     }
 
+    /// The mark that a failed export has left beside it.
+    pub(super) fn unfinished_mark(&self) -> Option<PathBuf> {
+        Some(self.path.with_file_name(Name::of(&self.path)?.stem + UNFINISHED)).filter(|mark| mark.exists())
+    }
+
     fn new(definition: Definition, path: &Path, contents: Contents, is_ordinary: bool) -> Self {
         let is_mongodbs_own = !is_ordinary && is_internal(&definition);
-        Self { definition, path: path.into(), contents, opened: Mutex::new(None), is_mongodbs_own }
+        Self { definition, path: path.into(), contents, opened: Mutex::new(None), is_mongodbs_own, is_moved: false }
     }
 
     fn move_to(&mut self, database: &str) {
+        self.is_moved = ![database, ""].contains(&self.definition.database.as_str());
         database.clone_into(&mut self.definition.database);
         self.is_mongodbs_own &= is_internal(&self.definition);
     }
@@ -170,9 +181,15 @@ impl Choice<'_> {
 
 impl Folder {
     fn read(directory: &Path) -> Result<Self> {
-        let database = directory.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let real = directory.canonicalize()?;
+        // Only the shell knows by what name it came to `.`.
+        let entered =
+            std::env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == real));
+        let named = directory.file_name().or(entered.as_ref().unwrap_or(&real).file_name());
+        let [database, dumped_as] =
+            [named, real.file_name()].map(|it| it.unwrap_or_default().to_string_lossy().into_owned());
         let files = entries(directory)?.into_iter().filter_map(|path| Some((name_of_readable(&path)?, path)));
-        Ok(Self { database, files: files.collect(), keys: DumpedKeys::beside(directory)? })
+        Ok(Self { database, dumped_as, files: files.collect(), keys: DumpedKeys::beside(directory)? })
     }
 
     fn sources(&self) -> Result<Vec<Source>> {
@@ -190,7 +207,8 @@ impl Folder {
             is_ordinary = read_metadata(path, name, &mut definition)
                 .with_context(|| format!("cannot read {}", path.display()))?;
         }
-        definition.shard_key = definition.shard_key.take().or_else(|| self.keys.of(&definition));
+        let dumped = Definition { database: self.dumped_as.clone(), ..definition.clone() };
+        definition.shard_key = definition.shard_key.take().or_else(|| self.keys.of(&dumped));
         Ok(Source::new(definition, path, name.format.map_or(Contents::Nothing, Contents::File), is_ordinary))
     }
 }
@@ -206,6 +224,8 @@ fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
         // It is imported, or was not asked for.
     } else if is_hidden(path) {
         eprintln!("Skipping {}, which is hidden.", path.display());
+    } else if name.ends_with(UNFINISHED) {
+        problems.report(path.display(), "the export of that collection did not finish");
     } else if path.is_dir() {
         problems.report(path.display(), "it is a directory inside a database's; import it by itself");
     } else {

@@ -1,19 +1,21 @@
 //! The rows of a CSV or TSV file, as documents. The options are mongoimport's.
 
-use std::io::{Chain, Read, Take};
+use std::io::Read;
+use std::iter::Chain;
 use std::path::PathBuf;
+use std::vec;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use bson::{Bson, Document, RawDocumentBuf};
-use csv::{ByteRecord, Reader, ReaderBuilder, Trim};
+use anyhow::{Context, Result, bail, ensure};
+use bson::{Bson, Document};
 
 use super::columns::Column;
-use super::input::{Format, Input, NOT_UTF8, TEXT_BYTES_MAX};
+use super::input::{Format, Input};
+use super::rows::{Quotes, Row, Rows, SEPARATORS};
 use crate::records::{Position, Record, check, unreadable_from};
 
-/// A last row, which is added to every file. The parser ends a quotation at the end of the file without a word, and
-/// then this is missed.
-const END: &[u8] = b"\n\xff\xfdend\xff";
+/// So many are read before any is stored, to see that they and the header are one table.
+const FIRST_ROWS: usize = 100;
+const HEADER_ADVICE: &str = "its first row must name the columns, with no title above it, unless --fields does";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "CSV and TSV")]
@@ -30,6 +32,9 @@ pub(super) struct TableOptions {
     /// What separates values, such as ';' or tab [default: a comma, or a tab in TSV]
     #[arg(long, value_parser = delimiter)]
     delimiter: Option<u8>,
+    /// In TSV, store the quotation marks around a value, rather than refuse it
+    #[arg(long)]
+    keep_quotes: bool,
     /// Each name ends in a type, as in zip.string(), crates.int32() or at.date(2006-01-02)
     #[arg(long, alias = "columnsHaveTypes")]
     columns_have_types: bool,
@@ -63,93 +68,44 @@ enum Grace {
 }
 
 pub(super) struct TableRecords<'a, R> {
-    reader: Reader<Take<Chain<R, &'static [u8]>>>,
+    rows: Chain<vec::IntoIter<Row>, Rows<R>>,
     options: &'a TableOptions,
     /// Spreadsheets add columns with no name and no values.
     columns: Vec<Option<Column>>,
-    row: ByteRecord,
-    has_read_a_row: bool,
     has_ended: bool,
 }
 
 impl<'a, R: Read> TableRecords<'a, R> {
-    pub(super) fn new(input: R, format: Format, options: &'a TableOptions) -> Result<Self> {
-        let delimiter = options.delimiter.unwrap_or(if format == Format::Tsv { b'\t' } else { b',' });
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).quoting(format == Format::Csv).has_headers(false).flexible(true);
-        builder.trim(if options.trim { Trim::All } else { Trim::None });
-        let (reader, row) = (builder.from_reader(input.chain(END).take(0)), ByteRecord::new());
-        let mut table = Self { reader, options, columns: Vec::new(), row, has_read_a_row: false, has_ended: false };
-        let mut names = options.fields.clone();
-        if let Some(path) = &options.field_file {
-            names = std::io::read_to_string(Input::open(path)?.text(None))?.lines().map(str::to_owned).collect();
-        } else if names.is_empty() && table.read_row()? {
-            names = table.values()?.into_iter().map(str::to_owned).collect();
-            if let ([name], None) = (&names[..], options.delimiter) {
-                let advice = "has one column, whose name holds a separator: give --delimiter, such as ';' or tab";
-                ensure!(!name.contains([';', '\t', '|', ',']), "its first row {advice}");
-            }
-        }
-        table.columns = Column::all(&names, options.columns_have_types)?;
-        Ok(table)
-    }
-
-    /// The next that is not blank. Says whether there was one.
-    fn read_row(&mut self) -> Result<bool> {
-        while !self.has_ended {
-            self.reader.get_mut().set_limit(TEXT_BYTES_MAX as u64);
-            self.reader.read_byte_record(&mut self.row)?;
-            ensure!(self.reader.get_ref().limit() > 0, "the row is too long, or a quotation in it is not closed");
-            self.has_ended = self.reader.is_done() || self.row.as_slice().ends_with(&END[1..]);
-            if self.has_ended {
-                ensure!(self.row.as_slice() == &END[1..], "a quotation is not closed, so the file may be cut short");
-            } else if !self.row.as_slice().trim_ascii().is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn values(&self) -> Result<Vec<&str>> {
-        self.row.iter().map(|value| str::from_utf8(value).map_err(|_| anyhow!(NOT_UTF8))).collect()
-    }
-
-    /// Fails if no more should be read.
-    fn read_record(&mut self) -> Result<Option<Result<RawDocumentBuf>>> {
-        if !self.read_row()? {
-            return Ok(None);
-        }
-        let is_first = !std::mem::replace(&mut self.has_read_a_row, true);
-        let values = match self.values() {
-            Ok(values) => values,
-            Err(error) => return Ok(Some(Err(error))),
+    /// A table that `replaces` a collection must leave no doubt.
+    pub(super) fn new(input: R, format: Format, options: &'a TableOptions, replaces: bool) -> Result<Self> {
+        let (usual, quotes) = match (format, options.keep_quotes) {
+            (Format::Tsv, true) => (b'\t', Quotes::AreText),
+            (Format::Tsv, false) => (b'\t', Quotes::AreInDoubt),
+            _ => (b',', Quotes::Enclose),
         };
-        if let Err(error) = self.check_shape(&values) {
-            ensure!(
-                !is_first,
-                "{error}. The first row must name the columns, with no title above it; or give --fields"
-            );
-            return Ok(Some(Err(error)));
+        let mut rows = Rows::new(input, options.delimiter.unwrap_or(usual), quotes);
+        let mut first = Vec::from_iter(rows.by_ref().take(FIRST_ROWS));
+        let names = match &options.field_file {
+            Some(path) => std::io::read_to_string(Input::open(path)?.text(None))?.lines().map(str::to_owned).collect(),
+            None => options.fields.clone(),
+        };
+        if options.delimiter.is_none() {
+            check_separator(&first, usual, names.len())?;
         }
-        match (self.to_document(&values), self.options.parse_grace) {
-            (Err(error), Grace::Stop) => Err(error),
-            (document, _) => Ok(Some(document.and_then(|it| check(it.to_vec()?, true)))),
-        }
+        let columns = if names.is_empty() && !first.is_empty() {
+            let Row { position, values, .. } = first.remove(0);
+            read_header(&values.context(position)?, position, &first, options, replaces).context(HEADER_ADVICE)?
+        } else {
+            Column::all(&names, options.columns_have_types)?
+        };
+        check_decimal_marks(&columns, &first, replaces)?;
+        Ok(Self { rows: first.into_iter().chain(rows), options, columns, has_ended: false })
     }
 
-    fn check_shape(&self, values: &[&str]) -> Result<()> {
-        let is_named = |place: usize| self.columns.get(place).is_some_and(Option::is_some);
-        if let Some(place) = (0..values.len()).find(|&place| !is_named(place) && !values[place].trim().is_empty()) {
-            bail!("it has a value in column {}, which has no name", place + 1);
-        }
-        let is_short = (values.len()..self.columns.len()).any(is_named);
-        ensure!(!is_short, "it has {} of the {} columns", values.len(), self.columns.len());
-        Ok(())
-    }
-
-    fn to_document(&self, values: &[&str]) -> Result<Document> {
+    fn to_document(&self, values: &[String]) -> Result<Document> {
         let mut document = Document::new();
-        for (column, &text) in self.columns.iter().zip(values) {
+        for (column, text) in self.columns.iter().zip(values) {
+            let text = if self.options.trim { text.trim_ascii() } else { text };
             let Some(column) = column.as_ref().filter(|_| !text.is_empty() || !self.options.ignore_blanks) else {
                 continue;
             };
@@ -172,17 +128,110 @@ impl<R: Read> Iterator for TableRecords<'_, R> {
     type Item = Record;
 
     fn next(&mut self) -> Option<Record> {
-        let record = self.read_record();
-        let begins = self.row.position().unwrap_or(self.reader.position());
-        let position = Position::row(begins.record() + 1, begins.byte());
-        match record {
-            Ok(record) => record.map(|record| (position, record)),
-            Err(error) => {
+        let Row { position, values, .. } = self.rows.next().filter(|_| !self.has_ended)?;
+        let values = match values.and_then(|values| check_shape(&self.columns, &values).map(|()| values)) {
+            Ok(values) => values,
+            Err(error) => return Some((position, Err(error))),
+        };
+        match (self.to_document(&values), self.options.parse_grace) {
+            (Err(error), Grace::Stop) => {
                 self.has_ended = true;
                 Some(unreadable_from(position, error))
             }
+            (document, _) => Some((position, document.and_then(|it| check(it.to_vec()?, true)))),
         }
     }
+}
+
+/// Fails if another separator than the `usual` one may be meant. `names` is how many the command line has given.
+fn check_separator(rows: &[Row], usual: u8, names: usize) -> Result<()> {
+    let Some(first) = rows.first() else { return Ok(()) };
+    let has_columns = first.values.as_ref().is_ok_and(|values| values.len() > 1);
+    for (place, &other) in SEPARATORS.iter().enumerate().filter(|(_, other)| **other != usual) {
+        let counts = rows.iter().map(|row| row.separators[place]);
+        let may_be_meant = match (names, has_columns) {
+            // No text has tabs by chance.
+            (_, true) if usual == b'\t' => false,
+            (0, true) => first.separators[place] > 0,
+            (0, false) => first.separators[place] > 0 || 2 * counts.filter(|&count| count > 0).count() > rows.len(),
+            _ => names > 1 && counts.into_iter().all(|count| count + 1 == names),
+        };
+        let [other, usual] = [other, usual].map(char::from);
+        ensure!(
+            !may_be_meant,
+            "its values may be separated by {other:?} or by {usual:?}: say which with --delimiter, and remove any title"
+        );
+    }
+    Ok(())
+}
+
+/// Fails if the rows that follow show it to be a title.
+fn read_header(
+    names: &[String],
+    header: Position,
+    rows: &[Row],
+    options: &TableOptions,
+    replaces: bool,
+) -> Result<Vec<Option<Column>>> {
+    if let ([name], None) = (names, options.delimiter) {
+        let has_separator = name.bytes().any(|byte| SEPARATORS.contains(&byte));
+        ensure!(!has_separator, "{name:?} is all one name, in quotation marks; if that is meant, give --delimiter");
+    }
+    let columns = Column::all(names, options.columns_have_types)?;
+    let rows = Vec::from_iter(rows.iter().filter_map(|row| Some((row.position, row.values.as_ref().ok()?))));
+    let mut misfits =
+        rows.iter().filter_map(|(position, values)| Some(check_shape(&columns, values).err()?.context(*position)));
+    let wider = rows.iter().filter(|(_, values)| unnamed_value(&columns, values).is_some()).count();
+    if misfits.clone().count() == rows.len() || wider > 1 && 2 * wider >= rows.len() {
+        misfits.try_for_each(Err)?;
+    }
+    // A title that is as wide as its table shows only by standing apart from it.
+    let could_be_name = |text: &String| !text.trim().is_empty() && !text.starts_with(|it: char| it.is_ascii_digit());
+    if let [(second, values), (third, _), ..] = rows[..]
+        && second.number - header.number > third.number - second.number
+        && values.iter().all(could_be_name)
+    {
+        let doubt = format!("a blank row follows {:?}, as if that were a title; remove one of them", names.join(","));
+        raise(doubt, replaces)?;
+    }
+    Ok(columns)
+}
+
+/// Beside `1,5`, the point in `1.200` may separate thousands.
+fn check_decimal_marks(columns: &[Option<Column>], rows: &[Row], replaces: bool) -> Result<()> {
+    let values = rows.iter().flat_map(|row| &row.values).flat_map(|values| columns.iter().zip(values));
+    let mut untyped =
+        values.filter(|(column, _)| column.as_ref().is_some_and(Column::is_untyped)).map(|it| it.1.trim());
+    let places_after = |mark: char, text: &str| {
+        let (whole, fraction) = text.trim_start_matches('-').split_once(mark)?;
+        [whole, fraction].iter().all(|digits| digits.parse::<u64>().is_ok()).then_some(fraction.len())
+    };
+    let comma = untyped.clone().find(|text| places_after(',', text).is_some_and(|places| places != 3));
+    if let Some((comma, point)) = comma.zip(untyped.find(|text| places_after('.', text) == Some(3))) {
+        let advice = "save it without such separators, or give --columns-have-types";
+        raise(format!("it has {comma:?}, so the point in {point:?} may separate thousands; {advice}"), replaces)?;
+    }
+    Ok(())
+}
+
+/// For a valid table that may not mean what it says.
+fn raise(doubt: String, replaces: bool) -> Result<()> {
+    ensure!(!replaces, doubt);
+    eprintln!("warning: {doubt}");
+    Ok(())
+}
+
+fn check_shape(columns: &[Option<Column>], values: &[String]) -> Result<()> {
+    if let Some(place) = unnamed_value(columns, values) {
+        bail!("it has a value in column {}, which has no name", place + 1);
+    }
+    let is_short = columns.iter().skip(values.len()).any(Option::is_some);
+    ensure!(!is_short, "it has {} of the {} columns", values.len(), columns.len());
+    Ok(())
+}
+
+fn unnamed_value(columns: &[Option<Column>], values: &[String]) -> Option<usize> {
+    (0..values.len()).find(|&place| columns.get(place).is_none_or(Option::is_none) && !values[place].trim().is_empty())
 }
 
 fn make_arrays(value: &mut Bson) -> Result<()> {

@@ -325,7 +325,12 @@ fn name_and_type(namespace: &str, kind: &str) -> RawDocumentBuf {
 fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
     let mut entry = name_and_type(&collection.namespace, "collection");
     entry.append(cstr!("options"), trusted(&collection.options));
-    entry.append(cstr!("info"), rawdoc! { "readOnly": false, "uuid": uuid(collection) });
+    let mut info = rawdoc! { "readOnly": false, "uuid": uuid(collection) };
+    // Whoever may replace a collection may not be allowed to read `config.tags`.
+    if !collection.zone_ranges.is_empty() {
+        info.append(cstr!("hasZones"), true);
+    }
+    entry.append(cstr!("info"), info);
     if let Some(primary) = collection.indexes.first() {
         entry.append(cstr!("idIndex"), trusted(primary));
     }

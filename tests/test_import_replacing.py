@@ -1,0 +1,180 @@
+"""`waybill import --drop` replaces only what its user meant, and only with something whole."""
+
+import contextlib
+import gzip
+import json
+import os
+import subprocess
+
+import pytest
+from commotion import state
+from harness import WAYBILL, Cluster, ids, shard
+from test_runbooks import losing
+from test_tools_lose_nothing import client, own  # noqa: F401
+from tools import exchange, relay, waybill
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.waybill_only
+
+
+@pytest.fixture
+def monday(own, client, tmp_path):
+    """A dump of `shop`, which has been written to since."""
+    client.shop.invoices.insert_one({"_id": 1})
+    waybill("export", "--uri", own.uri, "--out", tmp_path / "monday")
+    client.shop.invoices.insert_one({"_id": 2})
+    return tmp_path / "monday"
+
+
+def test_the_database_of_the_uri_is_the_one_that_is_loaded(own, client, monday):
+    for source in "shop", "shop/invoices.bson":
+        waybill("import", "--uri", own.uri + "staging", "--from", monday / source, "--drop")
+    assert "nothing to import" in waybill("import", "--uri", own.uri + "staging", "--from", monday, "--drop", succeeds=False)
+    assert ids(client.shop.invoices.find()) == [1, 2] and ids(client.staging.invoices.find()) == [1]
+    with_login = ["import", "--uri", own.uri.replace("//", "//ada@") + "users", "--from", monday / "shop", "--dry-run"]
+    assert "give --db" in waybill(*with_login, succeeds=False)
+    assert "for yard.invoices" in waybill(*with_login, "--db", "yard")
+
+
+@pytest.mark.parametrize(("inside", "source"), [("", "copy"), ("", "copy/invoices.bson"), ("", "."), ("copy", "."), ("copy", "invoices.bson")])
+def test_a_link_goes_by_its_own_name(own, client, monday, inside, source):
+    links = monday.parent / "links"
+    links.mkdir()
+    (links / "copy").symlink_to(monday / "shop")
+    command = [os.path.abspath(WAYBILL), "import", "--uri", own.uri, "--from", source, "--drop"]
+    subprocess.run(command, cwd=links / inside, env={**os.environ, "PWD": str(links / inside)}, check=True)
+    assert ids(client.shop.invoices.find()) == [1, 2] and ids(client["copy"].invoices.find()) == [1]
+
+
+@pytest.mark.parametrize("metadata", [{"indexes": [{"key": {"n": 1}, "name": "n", "unique": True}]}, {"shardKey": {"n": -1}}])
+def test_nothing_is_replaced_without_its_unique_index_or_shard_key(own, client, monday, metadata):
+    (monday / "shop/invoices.bson").unlink()
+    (monday / "shop/invoices.json").write_text('{"n": 7} {"n": 7}')
+    (monday / "shop/invoices.metadata.json").write_text(json.dumps(metadata))
+    before = state(client)
+    assert "no collection was replaced" in waybill("import", "--uri", own.uri, "--from", monday, "--drop", succeeds=False)
+    assert state(client) == before
+
+
+def test_a_view_and_its_collection_change_places_or_stay(own, client, tmp_path):
+    shop = client.shop
+    shop.invoices.insert_one({"_id": 1})
+    shop.command("create", "bills", viewOn="invoices")
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    dumped = state(client)
+    shop.bills.drop()
+    shop.invoices.rename("bills")
+    shop.command("create", "invoices", viewOn="bills")
+    before, load = state(client), ["import", "--uri", own.uri, "--from", tmp_path, "--drop"]
+    said = waybill(*load, "--collection", "bills", succeeds=False)
+    assert state(client) == before and "no collection was replaced" in said
+    waybill(*load)
+    assert state(client) == dumped
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_zones_are_kept_by_a_user_who_may_not_see_them(own, client, monday, is_late):
+    def add_zone():
+        client.admin.command("addShardToZone", "g0", zone="eu")
+        client.admin.command("updateZoneKeyRange", "shop.invoices", min={"_id": 0}, max={"_id": 9}, zone="eu")
+
+    def interfere(name, command, _frame):
+        if command.get("find") == "tags":
+            router.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data={"failCommands": ["find"], "errorCode": 13})
+        elif name == ("insert" if is_late else "getPermit"):
+            add_zone()
+
+    with own.router(0) as router, relay(own, interfere) as uri:
+        assert "has zones" in waybill("import", "--uri", uri, "--from", monday, "--drop", succeeds=False)
+    assert client.shop.list_collection_names() == ["invoices"] and client.config.tags.count_documents({}) == 1
+
+
+@pytest.mark.parametrize("flags", [["--format", "bson"], ["--format", "json"], ["--format", "bson", "--gzip"]])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_an_export_that_stops_short_in_a_pipe_replaces_nothing(own, client, flags, is_killed):
+    client.shop.invoices.insert_many({"_id": id, "scan": os.urandom(492)} for id in range(3000))
+    flags = ["--db", "shop", "--collection", "invoices", *flags]
+    with (
+        relay(own, lambda name, *_: name == "getMore" and not is_killed) as uri,
+        subprocess.Popen([WAYBILL, "export", "--uri", uri, "--out", "-", *flags], stdout=subprocess.PIPE) as export,
+    ):
+        stream = export.stdout.read(100_000)
+        if is_killed:
+            export.kill()
+            export.wait()
+        stream += export.stdout.read()
+    if "--gzip" in flags and stream:
+        pytest.raises(EOFError, gzip.decompress, stream)
+    done = subprocess.run([WAYBILL, "import", "--uri", own.uri, "--from", "-", "--drop", *flags], input=stream, check=False)
+    assert done.returncode == 1 and client.shop.invoices.count_documents({}) == 3000
+
+
+def test_an_export_that_left_a_document_out_replaces_nothing(own, client, tmp_path):
+    client.shop.invoices.insert_many([{"_id": 1}, {"_id": 2, "a": {"$numberInt": "7"}}])
+    waybill("export", "--uri", own.uri, "--out", tmp_path, "--format", "json", succeeds=False)
+    for database in "shop", "copy":
+        waybill("import", "--uri", own.uri, "--from", tmp_path / "shop", "--db", database, "--drop", succeeds=False)
+    assert ids(client.shop.invoices.find()) == [1, 2] and ids(client["copy"].invoices.find()) == [1]
+
+
+def test_an_export_that_failed_in_an_old_directory_replaces_nothing(own, client, monday):
+    client.shop.invoices.insert_many({} for _ in range(200))
+    before, load = state(client), ["import", "--uri", own.uri, "--from", monday, "--drop"]
+    with relay(own, lambda name, *_: name == "getMore") as uri:
+        waybill("export", "--uri", uri, "--out", monday, succeeds=False)
+    assert "did not finish" in waybill(*load, succeeds=False)
+    waybill("export", "--uri", own.uri, "--out", monday)
+    waybill(*load)
+    assert state(client) == before
+
+
+def test_an_export_into_an_old_directory_brings_back_no_dropped_collection(own, client, monday):
+    client.shop.invoices.rename("bills")
+    waybill("export", "--uri", own.uri, "--out", monday)
+    waybill("import", "--uri", own.uri, "--from", monday, "--drop")
+    assert client.shop.list_collection_names() == ["bills"] and (monday / "shop/.invoices.bson.dropped").exists()
+
+
+@pytest.mark.parametrize(("moment", "flags"), [("renameCollection", ["--drop"]), ("createIndexes", [])])
+def test_an_import_across_a_loss_fails_and_replaces_nothing(tmp_path, moment, flags):
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client, contextlib.ExitStack() as stack:
+        invoices, left = shard(client.shop.invoices), []
+        invoices.insert_many({"_id": id} for id in range(100))
+        invoices.create_index("at")
+        waybill("export", "--uri", cluster.uri, "--out", tmp_path)
+        invoices.delete_many({})
+        invoices.insert_many({"_id": id} for id in range(100, 200))
+
+        def lose(name, *_):
+            if name == moment and not left:
+                stack.enter_context(losing(cluster, client, "g1"))
+                left.extend(ids(invoices.find()))
+
+        with relay(cluster, lose) as uri:
+            assert "a group was lost" in waybill("import", "--uri", uri, "--from", tmp_path, *flags, succeeds=False)
+        assert sorted(ids(invoices.find())) == sorted(left) and client.shop.list_collection_names() == ["invoices"]
+
+
+@pytest.mark.parametrize("is_made_first", [False, True])
+def test_a_shard_key_comes_back_on_its_own_index(own, client, tmp_path, is_made_first):
+    for name in "orders", "quotes":
+        client.shop[name].create_index(["customer", "placed"])
+        shard(client.shop[name], {"customer": 1}).insert_one({"customer": 1})
+    client.shop.orders.create_index("customer", unique=True, partialFilterExpression={"open": True})
+    before = state(client)
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    client.drop_database("shop")
+    if is_made_first:
+        client.shop.create_collection("orders")
+        client.shop.create_collection("quotes")
+    waybill("import", "--uri", own.uri, "--from", tmp_path)
+    assert state(client) == before
+
+
+def test_a_lost_reply_does_not_fail_a_time_series(own, client, tmp_path):
+    client.shop.create_collection("readings", timeseries={"timeField": "at", "metaField": "truck"}).drop_indexes()
+    before, lost = state(client), []
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    with relay(own, lambda name, _, frame: name == "dropIndexes" and not lost and not lost.append(exchange(own.ports[0], frame))) as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    assert lost and state(client) == before
