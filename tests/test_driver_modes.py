@@ -4,6 +4,7 @@ import pytest
 import raw
 from bson import Int64
 from harness import Cluster, eventually, fails, free_ports, ids
+from tools import waybill
 from pymongo import MongoClient
 from pymongo.server_api import ServerApi
 
@@ -75,5 +76,9 @@ def test_a_router_can_pose_as_a_replica_set(tmp_path):
                 session.with_transaction(lambda session: client.shop.things.insert_one({"_id": 1}, session=session))
                 assert ids(client.shop.things.find()) == [1]
                 assert client.topology_description.topology_type_name == "ReplicaSetWithPrimary"
+                # Waybill's own tools see through it.
+                into = ["--uri", f"mongodb://127.0.0.1:{port}/", "-d", "shop", "-c", "spread", "--shard-key", '{"_id": "hashed"}']
+                waybill("import", "--from", "-", *into, given="{}")
+                assert ids(client.config.collections.find()) == ["shop.spread"]
         finally:
             cluster.run("down")

@@ -36,7 +36,9 @@ def test_the_database_of_the_uri_is_the_one_that_is_loaded(own, client, monday):
     assert "for yard.invoices" in waybill(*with_login, "--db", "yard")
 
 
-@pytest.mark.parametrize(("inside", "source"), [("", "copy"), ("", "copy/invoices.bson"), ("", "."), ("copy", "."), ("copy", "invoices.bson")])
+@pytest.mark.parametrize(
+    ("inside", "source"), [("", "copy"), ("", "copy/invoices.bson"), ("", "."), ("copy", "."), ("copy", "invoices.bson")]
+)
 def test_a_link_goes_by_its_own_name(own, client, monday, inside, source):
     links = monday.parent / "links"
     links.mkdir()

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -50,8 +50,12 @@ impl Topology {
         let uri = Uri::parse(uri)?;
         let dialer = Arc::new(Dialer::new(&uri)?);
         let Uri { mut hosts, direct, .. } = uri;
-        let (_, hello) = first_hello(&dialer, &hosts).await?;
-        if let (false, Ok(members)) = (direct, hello.get_array("hosts")) {
+        let (mut connection, hello) = first_hello(&dialer, &hosts).await?;
+        // Only a router fails `hello`. One of Waybill's may pose as a replica set, for the frameworks that need one.
+        let is_sharded = hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid")
+            || hello.get_str("errmsg").is_ok()
+            || ask(&mut connection, &rawdoc! {"buildInfo": 1}).await?.get_str("waybillVersion").is_ok();
+        if let (false, Ok(members)) = (direct || is_sharded, hello.get_array("hosts")) {
             hosts = members.into_iter().flatten().filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         }
         ensure!(near.is_none_or(|near| hosts.iter().any(|host| host == near)), "--near must be one of {hosts:?}");
@@ -65,8 +69,7 @@ impl Topology {
         };
         let topology = Arc::new(Self {
             servers: hosts.into_iter().map(server).collect(),
-            // Only a router fails `hello`.
-            is_sharded: hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid") || hello.get_str("errmsg").is_ok(),
+            is_sharded,
             became_available: Notify::new(),
             cluster_time: 0.into(),
             signed_time: Mutex::default(),
@@ -128,11 +131,16 @@ impl Server {
 pub(crate) async fn ask_any(uri: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
     let uri = Uri::parse(uri)?;
     let (mut connection, _) = first_hello(&Dialer::new(&uri)?, &uri.hosts).await?;
+    let reply = ask(&mut connection, command).await?;
+    reply.get_str("errmsg").map_or_else(|_| Ok(reply.clone()), |message| bail!("{message}"))
+}
+
+/// The reply may report a failure.
+async fn ask(connection: &mut Connection, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
     let (mut request, mut reply) = (Vec::new(), Vec::new());
     frame(&mut request, |writer| _ = writer.fields_of(command).str("$db", "admin"), None);
     timeout(CONNECT_TIMEOUT, connection.round_trip(&mut request, &mut reply)).await.context("no answer")??;
-    let reply = body(&reply)?;
-    reply.get_str("errmsg").map_or_else(|_| Ok(reply.to_owned()), |message| bail!("{message}"))
+    Ok(body(&reply)?.to_owned())
 }
 
 #[derive(Debug, thiserror::Error)]
