@@ -7,7 +7,7 @@
 and a replay could [commit it again](../bugs/retries/bug-one_transaction_id_commits_twice.md). An ID needs an arbiter, and one group cannot be that:
 its election would hold up transactions in all the others.
 
-[Reservations](reservations.md) and [anchors](anchors.md) have since taken most of these claims off the main path.
+[Anchors](anchors.md) have since taken the second claim off the main path.
 
 ## Seats and claims
 

@@ -1,6 +1,8 @@
 # Reserving numbers, so that a single write takes one round
 
-*2027-01-08 · transactions · current*
+*2027-01-08 · transactions · superseded*
+
+[Every write claims its number again](every-write-claims.md).
 
 **Problem.** Every retryable write claimed its number from five claim replicas before it went to its group: two replicated rounds and six requests, for 85% of the main job's writes.
 [Those fixes](../measurements/earlier-builds.md#what-the-fixes-since-59a52e3-cost) had cost a third of the throughput. The claim did two things. It refused a number that a transaction had used, which no driver needs.

@@ -7,7 +7,7 @@
 //! `five` checks the gate of a larger group, and changes of its size.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
-//! and `reservations` of a retryable write.
+//! and `reservations` of a retryable write through a router of format 30.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.

@@ -30,7 +30,7 @@ pub struct Claim {
     pub is_contended: bool,
     /// The other claim replicas have not been enough, so a group must rule even if it is short of disk or memory.
     pub insists: bool,
-    /// It is stored whatever the result.
+    /// Only a router of format 30 sends one. It is stored whatever the result.
     pub reservation: Option<Reservation>,
 }
 
@@ -146,8 +146,8 @@ impl Claim {
         Self { id, attempt, is_committing: false, anchor: None, is_contended: false, insists: false, reservation: None }
     }
 
-    pub fn for_write(id: TransactionId, reservation: Option<Reservation>) -> Self {
-        Self { is_committing: true, reservation, ..Self::to_start(id, Attempt::ANY_WRITE) }
+    pub fn for_write(id: TransactionId) -> Self {
+        Self { is_committing: true, ..Self::to_start(id, Attempt::ANY_WRITE) }
     }
 
     /// A claim replica's claim result, and what its row must first become. Only the highest number is kept, since no lower is granted,

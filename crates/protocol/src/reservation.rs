@@ -1,4 +1,4 @@
-//! Blocks of a session's numbers that a router may use for retryable writes, without claiming each.
+//! Blocks of a session's numbers that a router of format 30 may use for retryable writes, without claiming each.
 //!
 //! Claim replicas only store these. They are read when a group is lost, as a bound on the numbers that may have run there.
 

@@ -132,8 +132,6 @@ pub enum Rule {
     ReportRefusals,
     /// A number that was reserved when a group was lost counts as used, until its router reports otherwise.
     RecordReservations,
-    /// A reservation is never lowered beneath a number that was sent under it.
-    KeepUsedNumbers,
     /// A claim replica's reservations move with it.
     CarryReservations,
     /// A claim replica that has shown a rival an anchor grants no claim to commit.
@@ -265,7 +263,6 @@ impl Rule {
         Rule::RefuseOldClaims,
         Rule::ReportRefusals,
         Rule::RecordReservations,
-        Rule::KeepUsedNumbers,
         Rule::CarryReservations,
         Rule::MarkContested,
         Rule::PollAllIfPassed,

@@ -45,9 +45,9 @@ pub struct Config {
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
     pub transit_bytes_max: usize,
-    /// Every retryable write and every commit claims its number. One that a client has used twice, or has gone on from, is then
-    /// refused wherever it goes. It is off because that adds a round of replication to each, and no driver does either. Turn it on
-    /// for clients that number their own commands. See reservations.md and anchors.md in journal/decisions.
+    /// Every commit claims its number again. One whose session has gone on through another router is then refused. It is off
+    /// because that adds a round of replication, and no driver sends such a commit. Turn it on for clients that number their own
+    /// commands. See journal/decisions/anchors.md.
     pub claims_always: bool,
     /// A name, and this router's address. It then greets drivers as the only member of that replica set, for applications that
     /// insist on one. It is off because a driver then uses no other router: see `journal/decisions/capped-collections-and-frameworks.md`.

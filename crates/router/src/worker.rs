@@ -173,7 +173,6 @@ impl Worker {
         self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_claim_replicas();
-        self.tend_reservations();
         self.send_reports_if_any();
         self.renew_view_holders_if_due();
         self.expire_cursors();

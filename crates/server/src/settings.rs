@@ -157,7 +157,7 @@ cursors_max          open cursors of one router; one user, or without auth one a
 global_indexes_from_groups  a collection in this many groups gets global indexes; the same on every router [16]
 busy_requests_per_s  the balancer may spare a group that has this many reads and writes, and far more than others [5000]
 busy_for_s           how long that must last [300]
-claims_always        claim the number of every retryable write and commit; for clients that reuse numbers [false]
+claims_always        claim a transaction's number again at its commit, to refuse one whose session has gone on [false]
 replica_set          NAME/HOST:PORT, to pose as that replica set's only member; give one router its own address [none]
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]

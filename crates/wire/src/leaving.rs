@@ -57,7 +57,6 @@ impl Frontend {
 /// Before each command, once the router is leaving.
 pub(crate) async fn delay(command: &Command, call: &Call<'_>) {
     call.connection.is_working.set(false);
-    call.worker().stop_reserving();
     if command.kind == Kind::Handshake {
         // A monitor's long wait is not timed.
         if call.arguments.peek("maxAwaitTimeMS").is_none() {

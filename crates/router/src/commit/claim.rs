@@ -7,8 +7,8 @@
 //!
 //! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
-//! A retryable write that no reservation covers claims its number too, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reservations`.
+//! A retryable write claims its number too, as if it were committing. But it must be served while only its own group
+//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reports`.
 
 use waybill_catalog::Groups;
 use waybill_document::Code;
@@ -83,8 +83,24 @@ impl Coordinator {
         self.claim_briefly(claim).await == (ClaimResult::Granted, true)
     }
 
+    /// Comes before a retryable write is sent. It fails if the number is spent.
+    pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
+        let reason = match self.claim_briefly(Claim::for_write(id)).await {
+            (ClaimResult::Granted, has_majority) => {
+                if !has_majority {
+                    self.note_unclaimed(id);
+                }
+                return Ok(());
+            }
+            (ClaimResult::Passed, _) => "this session has started a later one",
+            _ => "a transaction has used it",
+        };
+        let message = format!("number {} cannot name a retryable write: {reason}", id.number);
+        Err(Cause::new(Code::TransactionTooOld, message))
+    }
+
     /// Gives the gravest result that comes soon, and whether a majority has ruled.
-    pub(super) async fn claim_briefly(&self, claim: Claim) -> (ClaimResult, bool) {
+    async fn claim_briefly(&self, claim: Claim) -> (ClaimResult, bool) {
         let mut canvass = Canvass::new(self, claim);
         let answer = (canvass.run_briefly().await.unwrap_or(ClaimResult::Granted), canvass.has_majority());
         self.call_each(&canvass.into_anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();

@@ -7,7 +7,7 @@
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
 //! So it is those that routers have reported as unclaimed, which wait in pages of their own until there is a loss.
 //!
-//! The claim replicas' `reservations` are stored too. All of one is old until its router, finding it there, reports what it used.
+//! The reservations that routers of format 30 left in the claim replicas are stored too. All of one is old until its router, finding it there, reports what it used.
 //!
 //! Routers also report the IDs that they have refused, which no successor's claim replicas may grant; see `reports`. One that
 //! comes after the loss raises a counter, and every router then reads its copy again within a second.
@@ -398,14 +398,7 @@ impl Coordinator {
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
         old.reserved.narrow(ended);
         old.refused = self.read_refused_numbers().await?;
-        for (session, open) in old.reserved.unreported_by(self.router_id()) {
-            if open.state == ReservationState::Anchored {
-                old.own_anchored.push((session, open));
-            } else if let Some(ended) = self.end_reservation(session, open.name) {
-                old.reserved.merge([(session, ended)]);
-                self.note_ended(session, ended);
-            }
-        }
+        old.own_anchored = old.reserved.anchored_by(self.router_id());
         let mut copy = lock(&known.copy);
         let is_new_loss = copy.successors_listed_by < successors_listed_by;
         old.reports_due = if is_new_loss { self.now().instant + REPORT_WAIT } else { copy.reports_due };

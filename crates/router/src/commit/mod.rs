@@ -16,7 +16,6 @@ mod in_doubt_after_loss;
 mod loss_watermarks;
 mod one_round;
 mod reports;
-mod reservations;
 mod reserved_at_loss;
 mod settle;
 mod status;
@@ -35,7 +34,6 @@ pub use self::hold::HoldPoint;
 use self::hold::Holds;
 use self::loss_watermarks::LossWatermarks;
 use self::reports::Reports;
-use self::reservations::Writers;
 pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
@@ -58,7 +56,6 @@ pub(crate) struct Shared {
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
     reports: Reports,
-    writers: Writers,
     holds: Holds,
     settled: Counter,
 }
@@ -73,7 +70,6 @@ enum Chore {
     LoadGroups,
     ReadLossWatermarks,
     SendReports,
-    EndReservations,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),
@@ -89,6 +85,10 @@ impl Shared {
 impl Coordinator {
     pub(crate) fn epochs(&self) -> &Epochs {
         &self.process().epochs
+    }
+
+    pub(crate) fn is_any_group_usurped(&self) -> bool {
+        self.directory().groups().into_iter().any(|group| self.is_usurped(group))
     }
 
     /// A group asks any router to settle its transactions, so every router must come to know every group.

@@ -30,8 +30,8 @@ impl ReservedAtLoss {
         Some(TransactionId { session, number })
     }
 
-    pub(super) fn unreported_by(&self, router: RouterId) -> Vec<(SessionId, Reservation)> {
+    pub(super) fn anchored_by(&self, router: RouterId) -> Vec<(SessionId, Reservation)> {
         let all = self.0.iter().flat_map(|(&session, all)| all.iter().map(move |it| (session, it)));
-        all.filter(|(_, it)| it.name.router == router && it.state != ReservationState::Ended).collect()
+        all.filter(|(_, it)| it.name.router == router && it.state == ReservationState::Anchored).collect()
     }
 }

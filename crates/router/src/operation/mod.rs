@@ -236,7 +236,7 @@ impl Operations {
                 context.given_session.or(context.session).map(|session| TransactionId { session, number });
         }
         if let Some(id) = operation.retryable_id() {
-            let claimed = operation.limit.clone().apply(std::pin::pin!(self.cover_write(id))).await;
+            let claimed = operation.limit.clone().apply(std::pin::pin!(Box::pin(self.claim_for_write(id)))).await;
             claimed.map_err(|cause| operation.fail(cause))?;
         }
         // Each write is checked too. But no earlier statement should fail in a way that invites a rerun.

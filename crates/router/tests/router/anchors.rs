@@ -186,7 +186,7 @@ fn a_write_and_a_moves_commit_take_as_many_requests_with_300_groups_as_with_5() 
             count(&mut cluster)
         });
         // Each of a move's two groups gets a write, a prepare, a pre-commit and a decision. Each claim takes five requests.
-        assert_eq!((writes, moves), ([6, 6, 1, 1], [13, 18]), "with {groups} groups");
+        assert_eq!((writes, moves), ([6; 4], [13, 18]), "with {groups} groups");
     }
 }
 

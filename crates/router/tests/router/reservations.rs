@@ -1,9 +1,11 @@
-//! Retryable writes that make no claim of their own, and what a loss makes of them.
+//! The numbers of a busy session's retryable writes, which format 30 reserved in blocks, and what a loss makes of them.
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
-use waybill_router::{Advice, Config, Inquiry, Sought, Status};
+use waybill_protocol::{
+    Attempt, Claim, CommitRequest, GroupId, Request, Reservation, ReservationState, RouterId, TransactionId,
+};
+use waybill_router::{Advice, Inquiry, Sought, Status};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -32,31 +34,29 @@ fn lose(cluster: &mut Cluster, group: GroupId) {
     accept_loss_of(cluster, group);
 }
 
-#[test]
-fn a_busy_sessions_writes_never_wait_for_a_claim() {
+/// As a router of format 30 does, for the numbers beneath `end`.
+fn reserve(cluster: &mut Cluster, groups: &[GroupId], end: u64, state: ReservationState) {
+    let reservation = Some(Reservation { name: Attempt { router: RouterId(30), serial: 1 }, end, state });
+    for &group in groups {
+        cluster.deliver_again(group, Claim { reservation, ..Claim::for_write(numbered(2)) }.into());
+    }
+}
+
+fn with_open_reservation() -> Cluster {
     let mut cluster = with_fifty_writes_to_g2();
-    let time = |number| {
-        let began = cluster.instant();
-        send(&mut cluster, 0, numbered(number), 2).unwrap();
-        (cluster.instant() - began).as_millis()
-    };
-    assert_eq!((51..5000).step_by(17).map(time).max(), Some(2));
+    reserve(&mut cluster, &[G0, G1, G2], 1026, ReservationState::Open);
+    cluster
 }
 
 #[test]
-pub(crate) fn a_write_that_made_no_claim_never_runs_again() {
-    for fate in ["alive", "paused", "dead", "restarted", "stopped", "idle", "idle, and sent a late copy"] {
+fn a_write_never_runs_again_and_its_session_goes_on_whatever_became_of_its_router() {
+    for fate in ["alive", "paused", "dead", "restarted", "idle", "idle, and sent a late copy"] {
         let mut cluster = with_fifty_writes_to_g2();
         match fate {
             "alive" => {}
             "paused" => cluster.paused = Some(0),
             "dead" => cluster.kill_router(0),
             "restarted" => cluster.restart_router(0),
-            "stopped" => {
-                cluster.worker(0).stop_reserving();
-                cluster.pass(10);
-                cluster.kill_router(0);
-            }
             _ => {
                 cluster.pass(62_000);
                 (fate != "idle").then(|| send(&mut cluster, 0, numbered(49), 2).unwrap_err());
@@ -66,18 +66,39 @@ pub(crate) fn a_write_that_made_no_claim_never_runs_again() {
         assert_eq!([49, 50].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN; 2], "{fate}");
         assert_eq!(send(&mut cluster, 2, numbered(50), 0), UNKNOWN, "{fate}");
         assert_eq!(status_or_code(&mut cluster, 2, numbered(50)), Err(Code::OutcomeUnknown), "{fate}");
-        let is_gone = matches!(fate, "dead" | "restarted");
-        let next = if is_gone || fate == "paused" { UNKNOWN } else { Ok(()) };
-        assert_eq!(send(&mut cluster, 2, numbered(51), 2), next, "{fate}");
+        assert_eq!(send(&mut cluster, 2, numbered(51), 2), Ok(()), "{fate}");
         assert_eq!(send(&mut cluster, 2, id(7), 2), Ok(()), "{fate}");
         cluster.paused = None;
         cluster.pass(4000);
         assert!(send(&mut cluster, 2, numbered(50), 0).is_err() && cluster.counts() == [0, 0], "{fate}");
-        assert_eq!(send(&mut cluster, 2, numbered(52), 2), if is_gone { UNKNOWN } else { Ok(()) }, "{fate}");
+        assert_eq!(send(&mut cluster, 2, numbered(52), 2), Ok(()), "{fate}");
         cluster.write_in(2, numbered(53), vec![add(0, 1)]).unwrap();
         cluster.commit(2, numbered(53), None).unwrap();
-        assert_eq!(send(&mut cluster, 2, numbered(1026), 2), Ok(()), "{fate}");
     }
+}
+
+#[test]
+pub(crate) fn a_number_that_format_30_reserved_counts_as_used() {
+    let mut cluster = with_open_reservation();
+    lose(&mut cluster, G2);
+    assert_eq!(send(&mut cluster, 2, numbered(52), 2), UNKNOWN);
+    assert_eq!(status_or_code(&mut cluster, 2, numbered(52)), Err(Code::OutcomeUnknown));
+    cluster.write_in(2, numbered(53), vec![add(0, 1)]).unwrap();
+    cluster.commit(2, numbered(53), None).unwrap();
+    assert_eq!(send(&mut cluster, 2, numbered(1026), 2), Ok(()));
+}
+
+#[test]
+fn an_idle_sessions_last_write_is_not_called_aborted_after_the_only_group_is_lost() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })).await).unwrap();
+    for number in 1..=6 {
+        cluster.pass(2000);
+        send(&mut cluster, number as usize % 2, numbered(number), 0).unwrap();
+    }
+    lose(&mut cluster, G0);
+    cluster.pass(64_000);
+    assert_eq!(status_or_code(&mut cluster, 2, numbered(6)), Err(Code::OutcomeUnknown));
 }
 
 #[test]
@@ -100,7 +121,7 @@ fn nor_if_a_second_group_is_lost_before_its_router_has_reported_the_first() {
 }
 
 #[test]
-fn a_report_narrows_no_later_reservation_even_if_the_catalog_forgets_the_first_loss() {
+fn nor_after_a_second_loss_even_if_the_catalog_forgets_the_first() {
     for forgets in [false, true] {
         let mut cluster = with_fifty_writes_to_g2();
         let old = cluster.store_of(GroupId::CATALOG);
@@ -119,15 +140,15 @@ pub(crate) fn reservations_follow_their_claim_replicas() {
     let mut cluster = Cluster::new(1);
     cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })).await).unwrap();
     (1..=50).for_each(|number| send(&mut cluster, 0, numbered(number), 0).unwrap());
+    reserve(&mut cluster, &[G0], 1026, ReservationState::Open);
     (1..3).for_each(|group| cluster.add_group(group));
-    (51..=52).for_each(|number| send(&mut cluster, 0, numbered(number), 0).unwrap());
     cluster.kill_router(0);
     lose(&mut cluster, G0);
     assert_eq!(send(&mut cluster, 2, numbered(52), 0), UNKNOWN);
 }
 
 #[test]
-fn a_reservation_that_too_few_hold_is_not_relied_on() {
+fn a_claim_that_too_few_hold_is_not_relied_on() {
     let mut cluster = Cluster::with_stock();
     hold_up(&mut cluster, |to, it| to != G2 && matches!(it, Request::Commit(CommitRequest::Claim(_))));
     (1..=4).for_each(|number| send(&mut cluster, 0, numbered(number), 2).unwrap());
@@ -140,35 +161,41 @@ fn a_reservation_that_too_few_hold_is_not_relied_on() {
 
 #[test]
 fn a_backup_does_not_call_a_reserved_write_aborted() {
-    let mut cluster = with_fifty_writes_to_g2();
+    let mut cluster = with_open_reservation();
     cluster.restart_router(0);
     lose(&mut cluster, G2);
     let mut restored = restored_from(&mut cluster);
-    let (given, sought) = (numbered(50), Sought::TransactionOrWrite);
+    let (given, sought) = (numbered(60), Sought::TransactionOrWrite);
     let inquiry = Inquiry { given, sought, user: None, may_ask_of_others: true, ran_here: false };
     let status = restored.run(1, async move |it| it.worker.restored_status(&inquiry).await);
     assert_eq!(status.map_err(|it| it.cause.code), Err(Code::OutcomeUnknown));
 }
 
 #[test]
-fn a_reserved_number_that_a_transaction_has_used_is_refused_where_they_meet_or_with_the_setting() {
-    for (claims_always, site, is_refused) in [(false, 0, true), (false, 1, false), (true, 1, true)] {
-        let mut cluster = Cluster::configured(3, |config| Config { claims_always, ..config }).split_by_site();
+fn a_busy_sessions_write_is_refused_a_number_that_a_transaction_has_used() {
+    for site in [0, 1] {
+        let mut cluster = Cluster::with_sites();
         (1..=2).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
         cluster.write_in(0, numbered(3), vec![insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })]).unwrap();
         cluster.commit(0, numbered(3), None).unwrap();
-        assert_eq!(send(&mut cluster, 1, numbered(3), site).is_err(), is_refused, "{claims_always}, {site}");
+        assert_eq!(send(&mut cluster, 1, numbered(3), site), Err(Code::TransactionTooOld), "{site}");
         assert_eq!((cluster.counts(), cluster.status(2, numbered(3))), (vec![0], Status::Committed));
     }
 }
 
 #[test]
+fn a_transaction_is_refused_the_number_of_a_busy_sessions_write() {
+    let mut cluster = with_fifty_writes_to_g2();
+    let refusal = cluster.write_in(1, numbered(50), vec![add(0, 1)]).unwrap_err();
+    assert_eq!(refusal.cause.code, Code::ConflictingOperationInProgress);
+}
+
+#[test]
 fn a_claim_replica_that_missed_the_end_of_a_reservation_does_not_keep_it_wide() {
     for deaf in [G0, G1] {
-        let mut cluster = with_fifty_writes_to_g2();
+        let mut cluster = with_open_reservation();
         hold_up(&mut cluster, move |to, it| to == deaf && matches!(it, Request::Commit(CommitRequest::Claim(_))));
-        cluster.worker(0).stop_reserving();
-        cluster.pass(100);
+        reserve(&mut cluster, &[if deaf == G0 { G1 } else { G0 }, G2], 51, ReservationState::Ended);
         (51..=53).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
         lose(&mut cluster, G2);
         cluster.heal();
@@ -216,7 +243,7 @@ fn a_commit_is_not_called_aborted_while_any_of_its_claim_replicas_is_left() {
 #[test]
 fn a_dead_routers_reservation_does_not_hide_the_abort_of_anothers_transaction() {
     for is_after_loss in [false, true] {
-        let mut cluster = with_fifty_writes_to_g2();
+        let mut cluster = with_open_reservation();
         cluster.kill_router(0);
         is_after_loss.then(|| lose(&mut cluster, G2));
         let write = insert(rawdoc! { "site": if is_after_loss { 2 } else { 0 } });
@@ -235,7 +262,7 @@ fn a_dead_routers_reservation_does_not_hide_the_abort_of_anothers_transaction() 
 }
 
 #[test]
-fn a_reservation_from_after_a_loss_makes_nothing_old_though_its_end_is_reported() {
+fn a_write_from_after_a_loss_is_not_made_old_though_it_is_reported() {
     let mut cluster = Cluster::with_stock();
     lose(&mut cluster, G2);
     cluster.pass(5000);
@@ -243,7 +270,6 @@ fn a_reservation_from_after_a_loss_makes_nothing_old_though_its_end_is_reported(
     hold_up(&mut cluster, |to, _| to != GroupId::CATALOG);
     cluster.start(0, async |it| it.retryable(numbered(6)).write(add(0, 1)).await);
     cluster.pass(5);
-    cluster.worker(0).stop_reserving();
     cluster.pass(1000);
     cluster.kill_router(0);
     cluster.heal();
@@ -252,11 +278,10 @@ fn a_reservation_from_after_a_loss_makes_nothing_old_though_its_end_is_reported(
     assert_eq!(cluster.counts(), [6, 0]);
 }
 
-/// As its namesake in `reruns`, whose write claims by default only because it is its session's first.
+/// As its namesake in `reruns`, whose write is its session's first.
 #[test]
-fn with_the_setting_a_later_write_waits_for_claim_replicas_whose_links_have_only_just_gone_down() {
-    let mut cluster =
-        Cluster::configured(3, |config| Config { claims_always: true, ..config }).split_by_site().stocked();
+fn a_later_write_waits_for_claim_replicas_whose_links_have_only_just_gone_down() {
+    let mut cluster = Cluster::with_stock();
     (1..=2).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
     cluster.write_in(0, numbered(3), vec![add(0, 1)]).unwrap();
     cluster.commit(0, numbered(3), None).unwrap();
@@ -268,7 +293,7 @@ fn with_the_setting_a_later_write_waits_for_claim_replicas_whose_links_have_only
 }
 
 #[test]
-fn a_router_that_slept_through_a_loss_does_not_run_a_reserved_write_again() {
+fn a_router_that_slept_through_a_loss_does_not_run_a_write_again() {
     for is_sent_before in [false, true] {
         let mut cluster = with_fifty_writes_to_g2();
         let write = async move |it: Client| {
