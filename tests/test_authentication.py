@@ -1,6 +1,7 @@
 """Users, roles, and what belongs to a user, on a cluster with auth=true."""
 
 import contextlib
+import datetime
 import json
 import os
 import stat
@@ -131,9 +132,7 @@ def test_a_wrong_password_and_an_unknown_user_fail_alike(cluster):
 def test_a_login_starts_inside_the_handshake(cluster):
     start = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": b"n,,n=admin,r=abc", "db": "admin"}
     with raw.Connection(cluster.ports[0]) as connection:
-        reply = connection.command(
-            "admin", {"hello": 1, "saslSupportedMechs": "admin.admin", "speculativeAuthenticate": start}
-        )
+        reply = connection.command("admin", {"hello": 1, "saslSupportedMechs": "admin.admin", "speculativeAuthenticate": start})
         assert reply["saslSupportedMechs"] == ["SCRAM-SHA-256"]
         assert reply["speculativeAuthenticate"]["payload"].startswith(b"r=abc")
         assert connection.command("admin", {"listDatabases": 1})["code"] == UNAUTHORIZED
@@ -607,6 +606,24 @@ def test_a_reader_can_export_all_but_keys_and_reserved_collections(cluster, db, 
     command = [WAYBILL, "export", "--uri", uri, "--out", tmp_path, *(["--db", db.name] if role == "read" else [])]
     subprocess.run(command, env={**os.environ, "WAYBILL_PASSWORD": PASSWORD}, check=True)
     assert [path.name for path in (tmp_path / db.name).glob("*.bson")] == ["things.bson"]
+
+
+def test_the_buckets_of_a_time_series_take_its_own_rights(db, user):
+    db.create_collection("readings", timeseries={"timeField": "at"}).insert_many({"at": datetime.datetime(2027, 1, 1)} for _ in range(3))
+    as_a_tool(db, {"create": "system.buckets.other"})
+    reader, writer, blind = (user(role)[db.name].system.buckets for role in ("read", "readWrite", "dbAdmin"))
+    buckets = list(reader.readings.find(batch_size=2))
+    db.readings.delete_many({})
+    for refused in (
+        blind.readings.find_one,
+        reader.other.find_one,
+        reader.other.find().explain,
+        lambda: reader.readings.insert_many(buckets),
+    ):
+        with fails(UNAUTHORIZED):
+            refused()
+    writer.readings.insert_many(buckets)
+    assert db.readings.count_documents({}) == 3
 
 
 def test_the_machines_other_users_cannot_read_the_data(cluster):

@@ -239,6 +239,9 @@ def test_collations_and_special_indexes_are_carried(migration):
     things.create_index([("note", "text")], collation={"locale": "simple"})
     things.create_index([("at", "2dsphere")])
     things.create_index("$**")
+    old.create_collection("readings", timeseries={"timeField": "at", "metaField": "truck"}).insert_one(
+        {"at": datetime.datetime(2027, 1, 1)}
+    )
     things.insert_many({"_id": f"{letter}{n}", "site": letter} for letter in "aBcD" for n in range(700))
     with migration.following():
         things.delete_one({"_id": "a1"})

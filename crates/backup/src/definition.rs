@@ -20,7 +20,7 @@ const NAMESPACE_EXISTS: i32 = 48;
 pub(crate) struct Definition {
     pub(crate) database: String,
     pub(crate) name: String,
-    /// `collection` or `view`, unless it comes from MongoDB.
+    /// `collection`, `timeseries` or `view`.
     pub(crate) kind: String,
     pub(crate) uuid: Option<Vec<u8>>,
     /// These stay as bytes, since a filter or a pipeline may repeat a field's name.
@@ -115,16 +115,6 @@ impl Definition {
         format!("{}.{}", self.database, self.name)
     }
 
-    /// MongoDB dumps a time series as compressed buckets, which would load as if they were its measurements.
-    pub(crate) fn check_readable(&self) -> Result<(), waybill_document::Error> {
-        match self.kind.as_str() {
-            "timeseries" => {
-                Err(waybill_document::Error::unsupported("a dump of MongoDB's timeseries buckets; use mongoexport"))
-            }
-            _ => Ok(()),
-        }
-    }
-
     pub(crate) fn is_view(&self) -> bool {
         field(&self.options, "viewOn").is_some()
     }
@@ -198,10 +188,8 @@ impl Definition {
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
     pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
         self.shard(client)?;
-        for index in client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?.iter().skip(1) {
-            self.drop_index(client, index)?;
-        }
-        Ok(())
+        let indexes = client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?;
+        Self { indexes, ..Self::default() }.secondary_indexes().try_for_each(|index| self.drop_index(client, index))
     }
 
     pub(crate) fn drop_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {

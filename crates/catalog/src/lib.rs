@@ -7,6 +7,7 @@
 mod access;
 mod balance;
 mod binding;
+mod buckets;
 mod claim_replicas;
 mod collection;
 mod fields;
@@ -35,6 +36,7 @@ pub use access::{
 };
 pub use balance::{Cut, Run, Shift};
 pub use binding::{Binding, natural_direction};
+pub use buckets::Buckets;
 pub use claim_replicas::ClaimPlacement;
 pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;

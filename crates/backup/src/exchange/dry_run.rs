@@ -40,7 +40,8 @@ pub(super) fn read_all(
         let places: BTreeMap<_, _> = sources.iter().enumerate().map(|(place, it)| (it.contents, place)).collect();
         while let Some((member, record)) = archive.read_record().context("cannot read the archive")? {
             if let Some(&place) = places.get(&Contents::Member(member)) {
-                counts[place] += count(&sources[place], record);
+                let source = &sources[place];
+                counts[place] += source.unpack(record).into_iter().map(|it| count(source, it)).sum::<u64>();
             }
         }
     }
@@ -60,7 +61,6 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
     let options = &definition.options;
     let check_options = || {
         check_namespace(&definition.namespace())?;
-        definition.check_readable()?;
         if definition.is_view() {
             return View::from_options(options).map(drop);
         }

@@ -1,14 +1,18 @@
 //! `waybill export`. Each collection is read at a time of its own, as by mongodump.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use waybill_catalog::Buckets;
 
 use super::input;
-use super::layout::{METADATA, Name, STANDARD_STREAM, UNFINISHED, is_internal, stem_of, write_metadata};
+use super::layout::{
+    METADATA, Name, STANDARD_STREAM, UNFINISHED, entries, is_internal, name_files, stem_of, stem_of_buckets,
+    stems_with_metadata, write_metadata,
+};
 use super::output::Output;
 use crate::client::{Client, Target, code_of};
 use crate::definition::{Definition, STAGING, ShardKeys, UNAUTHORIZED, list_databases};
@@ -100,7 +104,7 @@ impl ExportArgs {
         }
         let write = |client: &mut Client, definition: &Definition| {
             if is_single {
-                return export.write_documents(client, definition, &self.out);
+                return export.write_documents(client, definition, &self.out, None);
             }
             match export.write_collection(client, definition) {
                 // A collection named `system.` is closed to ordinary roles, and so is no part of their database.
@@ -164,13 +168,20 @@ impl Export<'_> {
 
     /// Says whether its metadata was written.
     fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<bool> {
-        let path = |ending| self.path(definition, &format!("{ending}{}", if self.is_compressed { ".gz" } else { "" }));
-        if definition.kind != "view" {
-            self.write_documents(
-                client,
-                definition,
-                &path(if self.format == Format::Bson { ".bson" } else { ".jsonl" }),
-            )?;
+        let zipped = if self.is_compressed { ".gz" } else { "" };
+        let path = |ending| self.path(definition, &format!("{ending}{zipped}"));
+        match (self.format, Buckets::of_options(&definition.options).zip(stem_of_buckets(&definition.name))) {
+            _ if definition.kind == "view" => {}
+            (Format::Bson, Some((buckets, stem))) => {
+                let first = u64::from_be_bytes(*bson::Uuid::new().bytes().last_chunk().expect("it has sixteen"));
+                let path = path(".bson").with_file_name(format!("{stem}.bson{zipped}"));
+                self.write_documents(client, definition, &path, Some(buckets.numbered_from(first)))?;
+                // Release 0.3.0 wrote its measurements here, and an import would now find two files for it.
+                let earlier = self.path(definition, &format!(".bson{zipped}"));
+                earlier.exists().then(|| fs::remove_file(earlier)).transpose()?;
+            }
+            (Format::Bson, None) => self.write_documents(client, definition, &path(".bson"), None)?,
+            (Format::Json, _) => self.write_documents(client, definition, &path(".jsonl"), None)?,
         }
         let report =
             |problem| self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem);
@@ -178,14 +189,21 @@ impl Export<'_> {
         Output::to(&path(METADATA), self.is_compressed, |output| output.push(text.as_bytes())).map(|()| true)
     }
 
-    fn write_documents(&self, client: &mut Client, definition: &Definition, path: &Path) -> Result<()> {
+    fn write_documents(
+        &self,
+        client: &mut Client,
+        definition: &Definition,
+        path: &Path,
+        mut buckets: Option<Buckets>,
+    ) -> Result<()> {
         let filter = self.args.query.clone().unwrap_or_default();
         let (find, mut left_out) = (rawdoc! {"find": definition.name.as_str(), "filter": filter}, 0);
         Output::to(path, self.is_compressed, |output| {
             client.each(&definition.database, &find, |document| {
-                match self.format {
-                    Format::Bson => output.push(document.as_bytes())?,
-                    Format::Json => match json::write(document) {
+                match (self.format, &mut buckets) {
+                    (Format::Bson, Some(buckets)) => output.push(buckets.pack(document).as_bytes())?,
+                    (Format::Bson, None) => output.push(document.as_bytes())?,
+                    (Format::Json, _) => match json::write(document) {
                         Ok(line) => output.push((line + "\n").as_bytes())?,
                         Err(problem) => {
                             let place = format!("{}, _id {}", definition.namespace(), id(document));
@@ -213,10 +231,8 @@ impl Export<'_> {
 /// Those of collections that have been dropped since an earlier export. They may be the last copy, so they are kept.
 fn hide_stale_files(directory: &Path, definitions: &[Definition]) -> Result<()> {
     let is_view = BTreeMap::from_iter(definitions.iter().map(|it| (stem_of(&it.name), it.is_view())));
-    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    let files = Vec::from_iter(paths.iter().filter_map(|path| Some((Name::of(path)?, path))));
-    let dumped =
-        BTreeSet::from_iter(files.iter().filter(|(name, _)| name.format.is_none()).map(|(name, _)| &name.stem));
+    let files = name_files(entries(directory)?);
+    let dumped = stems_with_metadata(&files);
     for (name, path) in &files {
         if dumped.contains(&name.stem) && is_view.get(&name.stem).is_none_or(|&it| it && name.format.is_some()) {
             let hidden = path.with_file_name(format!(".{}.dropped", path.file_name().unwrap_or_default().display()));

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::Document;
@@ -129,7 +130,7 @@ impl ImportArgs {
             );
             eprintln!("Importing as with --db {name}, since --uri names that database.");
         }
-        if let Some(mark) = sources.iter().find_map(Source::unfinished_mark).filter(|_| self.drop) {
+        if let Some(mark) = sources.iter().find_map(|it| it.unfinished_mark.as_ref()).filter(|_| self.drop) {
             bail!(
                 "{} shows that an export did not finish, so the files beside it may be old or incomplete",
                 mark.display()
@@ -165,7 +166,8 @@ impl ImportArgs {
             let replaces = names[database].contains(name);
             // Even an empty collection is dumped with such a file, so it has been lost or renamed.
             let lacks_documents = *contents == Contents::Nothing && !definition.is_view();
-            ensure!(!replaces || !lacks_documents, "{} has no file of documents beside it", path.display());
+            let needs_documents = replaces || definition.kind == "timeseries";
+            ensure!(!needs_documents || !lacks_documents, "{} has no file of documents beside it", path.display());
             let replacement = Replacement::prepare(client, definition, &names[database])?;
             eprintln!(
                 "{} {} {}",
@@ -180,7 +182,11 @@ impl ImportArgs {
 
     fn load_files(&self, deployment: &Deployment, loader: &Loader, jobs: &[Job]) -> Result<Vec<Option<Loaded>>> {
         let load = |client: &mut Client, job: &Job, failure: &Failure| {
-            let records = job.source.records(&self.text, job.replacement.is_some())?;
+            let mut records = job.source.records(&self.text, job.replacement.is_some())?.peekable();
+            if let Some((_, Err(refusal))) = records.next_if(|_| job.source.has_compressed_buckets.load(Relaxed)) {
+                loader.problems.report(job.source.definition.namespace(), refusal);
+                return Ok(None);
+            }
             let Some(mut load) = job.begin(client, loader)? else { return Ok(None) };
             for record in records {
                 failure.check()?;
@@ -218,7 +224,9 @@ fn load_archive(
             current.replace(place).and_then(|last| loads[last].as_mut()).map(|load| load.flush(client)).transpose()?;
             client.join_changes(&jobs[place].source.definition.database)?;
         }
-        loads[place].as_mut().map(|load| load.add(client, record)).transpose()?;
+        for record in jobs[place].source.unpack(record) {
+            loads[place].as_mut().map(|load| load.add(client, record)).transpose()?;
+        }
     }
     let finish = |(load, job): (Option<Load>, &Job)| {
         load.map(|load| load.finish(client, keys.of(&job.source.definition))).transpose().with_context(|| job.failure())

@@ -1,11 +1,14 @@
 //! mongodump's names and metadata: `DATABASE/COLLECTION.bson`, beside `COLLECTION.metadata.json`, either with `.gz`.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use bson::{Bson, RawDocumentBuf, doc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use waybill_catalog::Buckets;
 
 use super::input::{Format, Input};
 use crate::definition::{Definition, without};
@@ -70,10 +73,42 @@ pub(super) fn stem_of(collection: &str) -> String {
     format!("{}%24{}", &stem[..cut], &hex(sum.as_ref())[..STEM_BYTES_MAX - cut - 3])
 }
 
+/// Absent if it would be cut, and so no longer name its time series.
+pub(super) fn stem_of_buckets(series: &str) -> Option<String> {
+    Some([Buckets::PREFIX, &stem_of(series)].concat()).filter(|stem| stem.len() <= STEM_BYTES_MAX)
+}
+
 /// In any case.
 fn strip_ending<'a>(name: &'a str, ending: &str) -> Option<&'a str> {
     let (stem, own) = name.split_at_checked(name.len().checked_sub(ending.len())?)?;
     own.eq_ignore_ascii_case(ending).then_some(stem)
+}
+
+/// Those whose names say what they hold. The buckets of a time series get the stem of its metadata.
+pub(super) fn name_files(paths: Vec<PathBuf>) -> Vec<(Name, PathBuf)> {
+    let mut files = Vec::from_iter(paths.into_iter().filter_map(|path| Some((name_of_readable(&path)?, path))));
+    let dumped = stems_with_metadata(&files);
+    for (name, _) in files.iter_mut().filter(|(name, _)| !dumped.contains(&name.stem)) {
+        if let Some(series) = name.stem.strip_prefix(Buckets::PREFIX).and_then(|stem| dumped.get(stem)) {
+            name.stem.clone_from(series);
+        }
+    }
+    files
+}
+
+pub(super) fn stems_with_metadata(files: &[(Name, PathBuf)]) -> BTreeSet<String> {
+    files.iter().filter(|(name, _)| name.format.is_none()).map(|(name, _)| name.stem.clone()).collect()
+}
+
+/// macOS puts a `._NAME` beside each file that it copies to another kind of disk.
+pub(super) fn name_of_readable(path: &Path) -> Option<Name> {
+    Name::of(path).filter(|name| !name.stem.starts_with("._") && !path.is_dir())
+}
+
+pub(super) fn entries(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    entries.sort();
+    Ok(entries)
 }
 
 /// Among a directory's files. If there are two, the one that was written with this file.

@@ -52,10 +52,6 @@ impl Loader<'_> {
         path: &Path,
     ) -> Result<Option<Load<'_>>> {
         let (namespace, definition) = (real.namespace(), stand_in.unwrap_or(real));
-        if let Err(refusal) = real.check_readable() {
-            self.problems.report(namespace, refusal.message);
-            return Ok(None);
-        }
         client.join_changes(&definition.database)?;
         let found = definition.look_up(client)?;
         let (is_new, mut is_whole) = (found.is_none(), true);
@@ -244,7 +240,7 @@ fn shard_existing(client: &mut Client, definition: &Definition) -> Result<()> {
 
 /// A new time series collection begins with an index, which the one that was dumped may have lost or replaced.
 fn drop_unlisted_indexes(client: &mut Client, definition: &Definition) -> Result<()> {
-    if !definition.is_time_series() || definition.indexes.is_empty() {
+    if !definition.is_time_series() || definition.indexes.is_empty() && definition.kind != "timeseries" {
         return Ok(());
     }
     let made = definition.look_up(client)?.context(CHANGED)?;

@@ -3,17 +3,20 @@
 //! Invariant: a file goes to the collection that its name or the command line says, and no two go to the same one.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
+use waybill_catalog::Buckets;
+use waybill_document::Code;
 
 use super::archive::Archive;
 use super::dumped_keys::DumpedKeys;
 use super::input::{Format, Input, TextOptions};
 use super::layout::{
-    Name, STANDARD_STREAM, UNFINISHED, apply_metadata, find_metadata, is_internal, is_prelude, read_metadata,
+    Name, STANDARD_STREAM, UNFINISHED, apply_metadata, entries, find_metadata, is_internal, is_prelude, name_files,
+    name_of_readable, read_metadata,
 };
 use crate::definition::Definition;
 use crate::problems::Problems;
@@ -32,6 +35,10 @@ pub(super) struct Source {
     pub(super) is_mongodbs_own: bool,
     /// It goes to another database than its directory's name says.
     pub(super) is_moved: bool,
+    /// What a failed export has left beside it.
+    pub(super) unfinished_mark: Option<PathBuf>,
+    /// One has been met. Only the first is reported.
+    pub(super) has_compressed_buckets: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,7 +71,11 @@ impl Source {
     pub(super) fn of_file(path: &Path, choice: Choice) -> Result<Self> {
         let mut source = match Name::of(path) {
             Some(Name { format: None, .. }) => bail!("{} is metadata: name the file of documents", path.display()),
-            Some(name) => Folder::read(&path.with_file_name("."))?.describe(path, &name)?,
+            Some(name) => {
+                let folder = Folder::read(&path.with_file_name("."))?;
+                let listed = folder.files.iter().find(|(_, other)| other.file_name() == path.file_name());
+                folder.describe(path, listed.map_or(&name, |(name, _)| name))?
+            }
             None if choice.database.is_some() && choice.collection.is_some() => {
                 Self::new(Definition::default(), path, Contents::File(Format::Json), true)
             }
@@ -140,7 +151,7 @@ impl Source {
 
     /// None, unless it has a file of its own.
     pub(super) fn records<'a>(
-        &self,
+        &'a self,
         options: &'a TextOptions,
         replaces: bool,
     ) -> Result<Box<dyn Iterator<Item = Record> + 'a>> {
@@ -148,21 +159,39 @@ impl Source {
         let input = self.opened.lock().take().map_or_else(|| Input::open(&self.path), Ok)?;
         let records =
             input.records(format, options, replaces).with_context(|| format!("cannot read {}", self.path.display()));
-        let mut records = records?.peekable();
+        let mut records = records?.flat_map(|record| self.unpack(record)).peekable();
         // It may have got as far as a byte order mark, a header or a bracket.
         let is_suspect = replaces && self.definition.kind.is_empty() && records.peek().is_none();
         ensure!(!is_suspect, "{} is empty, as a failed export leaves a file, and has no metadata", self.path.display());
         Ok(Box::new(records))
     }
 
-    /// The mark that a failed export has left beside it.
-    pub(super) fn unfinished_mark(&self) -> Option<PathBuf> {
-        Some(self.path.with_file_name(Name::of(&self.path)?.stem + UNFINISHED)).filter(|mark| mark.exists())
+    /// The measurements of a bucket. Any other record is given as it is.
+    pub(super) fn unpack(&self, (position, record): Record) -> Vec<Record> {
+        let (Some(buckets), Ok(bucket)) = (Buckets::of_options(&self.definition.options), &record) else {
+            return vec![(position, record)];
+        };
+        match buckets.unpack(bucket) {
+            Ok(measurements) => measurements.into_iter().map(|it| (position, Ok(it))).collect(),
+            Err(error) if error.code == Code::NotImplemented && self.has_compressed_buckets.swap(true, Relaxed) => {
+                vec![]
+            }
+            Err(error) => vec![(position, Err(anyhow!(error.message)))],
+        }
     }
 
     fn new(definition: Definition, path: &Path, contents: Contents, is_ordinary: bool) -> Self {
         let is_mongodbs_own = !is_ordinary && is_internal(&definition);
-        Self { definition, path: path.into(), contents, opened: Mutex::new(None), is_mongodbs_own, is_moved: false }
+        Self {
+            definition,
+            path: path.into(),
+            contents,
+            opened: Mutex::new(None),
+            is_mongodbs_own,
+            is_moved: false,
+            unfinished_mark: None,
+            has_compressed_buckets: false.into(),
+        }
     }
 
     fn move_to(&mut self, database: &str) {
@@ -188,8 +217,8 @@ impl Folder {
         let named = directory.file_name().or(entered.as_ref().unwrap_or(&real).file_name());
         let [database, dumped_as] =
             [named, real.file_name()].map(|it| it.unwrap_or_default().to_string_lossy().into_owned());
-        let files = entries(directory)?.into_iter().filter_map(|path| Some((name_of_readable(&path)?, path)));
-        Ok(Self { database, dumped_as, files: files.collect(), keys: DumpedKeys::beside(directory)? })
+        let files = name_files(entries(directory)?);
+        Ok(Self { database, dumped_as, files, keys: DumpedKeys::beside(directory)? })
     }
 
     fn sources(&self) -> Result<Vec<Source>> {
@@ -209,13 +238,10 @@ impl Folder {
         }
         let dumped = Definition { database: self.dumped_as.clone(), ..definition.clone() };
         definition.shard_key = definition.shard_key.take().or_else(|| self.keys.of(&dumped));
-        Ok(Source::new(definition, path, name.format.map_or(Contents::Nothing, Contents::File), is_ordinary))
+        let unfinished_mark = Some(path.with_file_name([&name.stem, UNFINISHED].concat())).filter(|mark| mark.exists());
+        let contents = name.format.map_or(Contents::Nothing, Contents::File);
+        Ok(Source { unfinished_mark, ..Source::new(definition, path, contents, is_ordinary) })
     }
-}
-
-/// macOS puts a `._NAME` beside each file that it copies to another kind of disk.
-fn name_of_readable(path: &Path) -> Option<Name> {
-    Name::of(path).filter(|name| !name.stem.starts_with("._") && !path.is_dir())
 }
 
 fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
@@ -239,10 +265,4 @@ fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
 
 fn is_hidden(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
-}
-
-fn entries(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    entries.sort();
-    Ok(entries)
 }

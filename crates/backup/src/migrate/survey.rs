@@ -81,10 +81,15 @@ impl Selection {
             keys.is_some() || !source.is_sharded,
             "the source's user needs `clusterMonitor`, to see the shard keys"
         );
+        let is_within_waybill = is_for_waybill && source.is_waybill()?;
         for definition in &mut definitions {
             let namespace = definition.namespace();
             definition.shard_key = keys.as_ref().and_then(|keys| keys.of(definition));
             definition.indexes.retain(|it| !self.excludes_index(&namespace, it));
+            // Waybill's can be followed and written by `_id`, as any collection can.
+            if definition.is_time_series() {
+                definition.kind = if is_within_waybill { "collection" } else { "timeseries" }.into();
+            }
             if !is_for_waybill {
                 definition.indexes.iter_mut().for_each(|index| *index = without(index, "global"));
             }
@@ -140,7 +145,7 @@ pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client
 /// Why its documents cannot be followed by `_id`.
 pub(super) fn obstacle(definition: &Definition) -> Option<&'static str> {
     match definition.kind.as_str() {
-        "timeseries" => Some("a time series collection has no change stream"),
+        "timeseries" => Some("a time series in MongoDB has no change stream, and no index on _id"),
         _ if definition.options.get_bool("capped").unwrap_or(false) => Some("a capped collection would lose its order"),
         _ => None,
     }

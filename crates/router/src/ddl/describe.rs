@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bson::{RawDocumentBuf, rawdoc};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View, ZoneRange, database_of};
+use waybill_catalog::{Buckets, CollectionEntry, GroupEntry, Stage, SystemCollection, View, ZoneRange, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
@@ -58,10 +58,13 @@ pub struct Contents {
 pub struct Names {
     pub collections: Vec<String>,
     pub views: Vec<String>,
+    /// Those of the collections that are.
+    pub time_series: BTreeSet<String>,
 }
 
 impl Names {
-    fn push(&mut self, namespace: &str, is_view: bool) {
+    fn push(&mut self, namespace: &str, is_view: bool, options: Option<&RawDocument>) {
+        self.time_series.extend(options.and_then(Buckets::of_options).map(|_| namespace.to_owned()));
         if is_view { &mut self.views } else { &mut self.collections }.push(namespace.to_owned());
     }
 }
@@ -134,7 +137,7 @@ impl Operation {
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
-            let Names { collections, views } = Ddl::of(&self.worker).list_names(None).await?;
+            let Names { collections, views, .. } = Ddl::of(&self.worker).list_names(None).await?;
             let names: BTreeSet<_> = collections.iter().chain(&views).map(|name| database_of(name)).collect();
             Ok(names.into_iter().map(str::to_owned).collect())
         })
@@ -147,7 +150,9 @@ impl Ddl {
         let (mut names, mut are_settled) = (Names::default(), true);
         let note = async |document: Document| {
             match CollectionEntry::settled_name(trusted(&document)) {
-                Some((namespace, is_view)) => names.push(namespace, is_view),
+                Some((namespace, is_view)) => {
+                    names.push(namespace, is_view, trusted(&document).get_document("options").ok())
+                }
                 None => are_settled = false,
             }
             Ok(())
@@ -156,7 +161,7 @@ impl Ddl {
         if !are_settled {
             names = Names::default();
             for entry in self.list_existing(database).await? {
-                names.push(&entry.namespace, entry.view_source().is_some());
+                names.push(&entry.namespace, entry.view_source().is_some(), Some(trusted(&entry.options)));
             }
         }
         names.collections.sort_unstable();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
+use waybill_catalog::Buckets;
 use waybill_document::{
     Code, Collation, DOCUMENT_BYTES_MAX, Filter, FirstOfEach, PARSED_GROWTH, PatternMeter, Projection, Sort, Source,
     bounded, field, trusted,
@@ -78,6 +79,22 @@ impl Operation {
                 found => found?,
             };
             self.first_batch(namespace, Results::of_scan(found), batching).await
+        })
+    }
+
+    /// Finds measurements in `series`, and gives each as a bucket, by a cursor on `namespace`.
+    pub async fn find_buckets(
+        &mut self,
+        [namespace, series]: [&str; 2],
+        buckets: Buckets,
+        find: Find,
+        batching: Batching,
+    ) -> Result<Batch> {
+        perform_read!(self, async {
+            let found = self.found(series, find.clone(), Saving::None, batching.first_size(), Inherits::Yes).await?;
+            let mut results = Results::of_scan(found);
+            results.buckets = Some(Box::new(buckets.clone().numbered_from(self.worker.random())));
+            self.first_batch(namespace, results, batching).await
         })
     }
 

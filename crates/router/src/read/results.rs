@@ -1,6 +1,7 @@
 //! What a cursor hands out, one batch at a time: a scan's documents, a pipeline's, or a list.
 
 use bson::RawDocumentBuf;
+use waybill_catalog::Buckets;
 use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, trusted};
 use waybill_protocol::Document;
 
@@ -27,6 +28,8 @@ pub(super) struct Results {
     pub(super) changes: Option<Box<ChangeStream>>,
     /// It sifts `found`, and renews it.
     pub(super) tail: Option<Box<Tail>>,
+    /// It packs each of `found`.
+    pub(super) buckets: Option<Box<Buckets>>,
     /// From when it is put aside until its next batch is done, since that may wait for memory with all that it holds.
     kept: Option<Reservation>,
 }
@@ -97,7 +100,10 @@ impl Results {
                 }
                 (None, None) => match &mut self.changes {
                     Some(stream) => Box::pin(stream.next(operation, &mut pacer, documents.is_empty())).await?,
-                    None => self.found.next(operation, &mut pacer).await?,
+                    None => self.found.next(operation, &mut pacer).await?.map(|found| match &mut self.buckets {
+                        Some(buckets) => shared(buckets.pack(trusted(&found))),
+                        None => found,
+                    }),
                 },
             };
             let Some(document) = next else {

@@ -20,6 +20,7 @@ use waybill_router::{Account, Operation, Owner, Tenant, WriteOp};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
+use crate::commands::buckets;
 use crate::commands::{CONFIG_DATABASE, Command, Kind};
 use crate::connection::Connection;
 use privileges::{Need, narrow_action, need_of};
@@ -165,7 +166,8 @@ impl Call<'_> {
     fn is_met(&self, command: &'static str, need: Need, body: &RawDocument, user: &Rights) -> bool {
         let subject = body.iter().flatten().next().map(|(_, value)| value);
         let name = subject.and_then(|it| it.as_str());
-        let on_subject = |action| user.may_use(action, self.database, name.unwrap_or(""));
+        let collection = name.map(|name| if buckets::COMMANDS.contains(&command) { series_of(name) } else { name });
+        let on_subject = |action| user.may_use(action, self.database, collection.unwrap_or(""));
         match need {
             Need::Nothing | Need::Login => true,
             Need::Database(action) => user.may(action, self.database),
@@ -182,14 +184,14 @@ impl Call<'_> {
                 // The cursor is this user's, and it was closed if the user has since lost a right that it used.
                 let opening = [Action::Read, Action::ListIndexes, Action::CollStats, Action::IndexStats];
                 collection.starts_with("$cmd.")
-                    || opening.iter().any(|it| user.user.may(*it, self.database, collection))
+                    || opening.iter().any(|it| user.user.may(*it, self.database, series_of(collection)))
             }),
             Need::Pipeline => {
                 values(body, "pipeline").all(|stages| pipelines::allows(user, self.database, subject, stages))
             }
             Need::Explained => subject.and_then(|it| it.as_document()).is_some_and(|body| {
-                let command = body.iter().flatten().next().and_then(|(name, _)| crate::commands::named(name.as_str()));
-                command.and_then(|it| Some((it.name, need_of(it.name)?))).is_some_and(|(command, need)| {
+                let inner = body.iter().flatten().next().and_then(|(name, _)| crate::commands::named(name.as_str()));
+                inner.and_then(|it| need_of(it.name)).is_some_and(|need| {
                     matches!(need, Need::Collection(_) | Need::Modify | Need::Pipeline)
                         && self.is_met(command, need, body, user)
                 })
@@ -211,6 +213,10 @@ impl Call<'_> {
             }
         }
     }
+}
+
+fn series_of(collection: &str) -> &str {
+    collection.strip_prefix(waybill_catalog::Buckets::PREFIX).unwrap_or(collection)
 }
 
 fn values<'a>(document: &'a RawDocument, name: &'a str) -> impl Iterator<Item = RawBsonRef<'a>> {

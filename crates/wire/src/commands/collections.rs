@@ -297,7 +297,7 @@ async fn gather(
         }
         if matches { entries.push(entry) } else { Ok(()) }
     };
-    names.collections.iter().try_for_each(|namespace| offer(name_and_type(namespace, "collection")))?;
+    names.collections.iter().try_for_each(|it| offer(name_and_type(it, type_of(names.time_series.contains(it)))))?;
     names.views.iter().try_for_each(|namespace| offer(name_and_type(namespace, "view")))?;
     for mut collection in contents.collections {
         if collection.is_abridged {
@@ -322,8 +322,17 @@ fn name_and_type(namespace: &str, kind: &str) -> RawDocumentBuf {
     rawdoc! { "name": namespace.split_once('.').map_or("", |(_, name)| name), "type": kind }
 }
 
+fn type_of(is_time_series: bool) -> &'static str {
+    if is_time_series { "timeseries" } else { "collection" }
+}
+
+/// MongoDB's has no index on `_id`, and refuses a dump that lists one.
+pub(super) fn is_time_series(collection: &CollectionInfo) -> bool {
+    field(trusted(&collection.options), "timeseries").is_some()
+}
+
 fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
-    let mut entry = name_and_type(&collection.namespace, "collection");
+    let mut entry = name_and_type(&collection.namespace, type_of(is_time_series(collection)));
     entry.append(cstr!("options"), trusted(&collection.options));
     let mut info = rawdoc! { "readOnly": false, "uuid": uuid(collection) };
     // Whoever may replace a collection may not be allowed to read `config.tags`.
@@ -331,7 +340,7 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
         info.append(cstr!("hasZones"), true);
     }
     entry.append(cstr!("info"), info);
-    if let Some(primary) = collection.indexes.first() {
+    if let Some(primary) = collection.indexes.first().filter(|_| !is_time_series(collection)) {
         entry.append(cstr!("idIndex"), trusted(primary));
     }
     entry

@@ -69,7 +69,11 @@ pub(super) async fn list_indexes(call: &mut Call<'_>, operation: &mut Operation)
     call.finish_arguments()?;
     let collection = operation.describe_collection(&namespace).await?;
     let missing = || Error::new(Code::NamespaceNotFound, format!("ns does not exist: {namespace}"));
-    let batch = operation.cursor_over(&namespace, collection.ok_or_else(missing)?.indexes, batching).await?;
+    let mut collection = collection.ok_or_else(missing)?;
+    if super::collections::is_time_series(&collection) {
+        collection.indexes.remove(0);
+    }
+    let batch = operation.cursor_over(&namespace, collection.indexes, batching).await?;
     reply::first_batch(call.reply, &namespace, &batch, None);
     Ok(())
 }

@@ -4,6 +4,7 @@
 
 mod backups;
 mod balancing;
+pub(crate) mod buckets;
 mod bulk_write;
 mod changes;
 mod cluster_status;

@@ -8,6 +8,7 @@ use waybill_document::{Access, Code, Collation, Error, Filter, field, namespaces
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batch, Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
+use super::buckets::Series;
 use super::{CONFIG_DATABASE, changes, config, explain, sources, variables};
 use crate::arguments::Arguments;
 use crate::audit::{Category, Change};
@@ -27,12 +28,16 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
         return Err(Error::new(Code::FailedToParse, "Cannot set 'awaitData' without also setting 'tailable'").into());
     }
     check_kept(operation, &namespace).await?;
+    let series = Series::named_by(call, operation, Action::Read).await?;
     let batch = if is_tailable {
         Box::pin(operation.tail(&namespace, find, awaits, batching)).await?
     } else if call.database == CONFIG_DATABASE {
         // Boxed, so that this rare path does not enlarge the future of every find.
         let documents = Box::pin(config::find(operation, &namespace, &find)).await?;
         operation.cursor_over(&namespace, documents, batching).await?
+    } else if let Some(series) = series {
+        series.translate(&mut find)?;
+        Box::pin(operation.find_buckets([&namespace, &series.namespace], series.buckets, find, batching)).await?
     } else {
         operation.find(&namespace, find, batching).await?
     };
@@ -154,7 +159,10 @@ pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Res
     variables::bind_find(&variables::take(call, operation)?, &mut find)?;
     call.finish_arguments()?;
     check_kept(operation, &namespace).await?;
-    let count = if call.database == CONFIG_DATABASE {
+    let count = if let Some(series) = Series::named_by(call, operation, Action::Read).await? {
+        series.translate(&mut find)?;
+        Box::pin(operation.count(&series.namespace, find.query, find.skip, find.limit)).await?
+    } else if call.database == CONFIG_DATABASE {
         config::find(operation, &namespace, &find).await?.len() as u64
     } else {
         operation.count(&namespace, find.query, find.skip, find.limit).await?

@@ -1,10 +1,12 @@
 //! `insert`, `update`, `delete` and `findAndModify`.
 
 use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
+use waybill_catalog::Action;
 use waybill_document::{Code, Error, Filter, Projection, Variables, field, is_timed, timeless_clauses, trusted};
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
+use super::buckets::Series;
 use super::reads::{collated, hint};
 use super::variables::{self, Binding};
 use crate::arguments::Arguments;
@@ -18,10 +20,20 @@ const WRITE_ERRORS_BYTES_MAX: usize = 1 << 20;
 /// More than one write adds to a reply, besides an upserted `_id` or an error's text.
 const ENTRY_BYTES: usize = 64;
 
+/// Where the measurements of buckets go, and the place in the command of each one's bucket.
+struct Unpacked {
+    namespace: String,
+    places: Vec<usize>,
+}
+
 pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let writes = call.batch("documents")?.into_iter().map(WriteOp::Insert).collect();
+    let (mut documents, mut unpacked) = (call.batch("documents")?, None);
+    if let Some(series) = Series::named_by(call, operation, Action::Insert).await? {
+        let (measurements, places) = series.unpack(&documents)?;
+        (documents, unpacked) = (measurements, Some(Unpacked { namespace: series.namespace, places }));
+    }
     operation.write_options.allows_twins = call.allows_twins()?;
-    write_batch(call, operation, writes).await.map(drop)
+    write_batch(call, operation, documents.into_iter().map(WriteOp::Insert).collect(), unpacked).await.map(drop)
 }
 
 pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -36,7 +48,7 @@ pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Re
     // The error that passes the limit may be as large again.
     let other_bytes = 2 * WRITE_ERRORS_BYTES_MAX + ENTRY_BYTES * updates.len();
     operation.limit_upserted_ids(MESSAGE_BYTES_MAX.saturating_sub(other_bytes));
-    let outcomes = write_batch(call, operation, writes).await?;
+    let outcomes = write_batch(call, operation, writes, None).await?;
     call.reply.count("nModified", applied(&outcomes).map(|(_, applied)| applied.modified).sum());
     let upserts = applied(&outcomes).filter_map(|(index, applied)| Some((index, applied.upserted_id.as_ref()?)));
     if upserts.clone().next().is_some() {
@@ -93,7 +105,7 @@ fn check_update(update: RawBsonRef) -> Result<(), Error> {
 
 pub(super) async fn delete(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let writes = call.batch("deletes")?.iter().map(read_delete).collect::<Result<_, _>>()?;
-    write_batch(call, operation, writes).await.map(drop)
+    write_batch(call, operation, writes, None).await.map(drop)
 }
 
 pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
@@ -112,18 +124,22 @@ async fn write_batch(
     call: &mut Call<'_>,
     operation: &mut Operation,
     writes: Vec<WriteOp>,
+    unpacked: Option<Unpacked>,
 ) -> Result<Vec<WriteOutcome>> {
     let names_now = writes.iter().any(variables::update_names_now);
     let bind = move |variables: &Variables, _| variables::bound_writes(variables, &writes);
     let writes = variables::bind_to_store(call, operation, names_now, bind).await?;
-    let namespace = call.writable_namespace()?;
+    let namespace = unpacked.as_ref().map_or(call.writable_namespace()?, |it| it.namespace.clone());
     call.require_for_writes(&namespace, &writes)?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
-    operation.write_options.unvalidated = call.bypasses_validation()?;
+    operation.write_options.unvalidated = call.bypasses_validation_in(Some(&namespace))?;
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     call.connection.tracker.count(call.name, writes.len());
-    let outcomes = operation.write(&namespace, writes, ordered).await?;
+    let mut outcomes = operation.write(&namespace, writes, ordered).await?;
+    if let Some(Unpacked { places, .. }) = unpacked {
+        outcomes.iter_mut().for_each(|outcome| outcome.index = places[outcome.index]);
+    }
     call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
     if outcomes.iter().any(|outcome| outcome.result.is_err()) {
         write_errors(call.reply, &outcomes);
