@@ -137,6 +137,14 @@ def test_an_export_into_an_old_directory_brings_back_no_dropped_collection(own, 
     assert client.shop.list_collection_names() == ["bills"] and (monday / "shop/.invoices.bson.dropped").exists()
 
 
+def test_a_replacement_that_loses_documents_after_its_load_replaces_nothing(own, client, monday):
+    client.shop.invoices.create_index("at")
+    waybill("export", "--uri", own.uri, "--out", monday)
+    with relay(own, lambda name, command, _: name == "createIndexes" and client.shop[command[name]].delete_one({}) and False) as uri:
+        waybill("import", "--uri", uri, "--from", monday, "--drop", succeeds=False)
+    assert ids(client.shop.invoices.find()) == [1, 2]
+
+
 @pytest.mark.parametrize(("moment", "flags"), [("renameCollection", ["--drop"]), ("createIndexes", [])])
 def test_an_import_across_a_loss_fails_and_replaces_nothing(tmp_path, moment, flags):
     with Cluster.running(groups=2) as cluster, cluster.router(0) as client, contextlib.ExitStack() as stack:

@@ -38,6 +38,8 @@ pub(super) struct Load<'a> {
 
 pub(super) struct Loaded {
     pub(super) uuid: Option<Vec<u8>>,
+    /// It must still have so many. Zero if they may expire.
+    pub(super) documents: u64,
     /// No record was left out, and neither was a unique index or the shard key.
     pub(super) is_whole: bool,
 }
@@ -191,7 +193,7 @@ impl Load<'_> {
             let is_there = now.indexes.iter().any(|index| index.get_str("name").ok() == Some(name));
             ensure!(is_there, "{CHANGED}: it lacks the index {name}");
         }
-        Ok(Loaded { uuid: now.uuid, is_whole })
+        Ok(Loaded { documents: if now.has_expiry() { 0 } else { loaded }, uuid: now.uuid, is_whole })
     }
 }
 

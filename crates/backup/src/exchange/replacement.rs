@@ -69,6 +69,7 @@ impl Replacement {
         client.join_changes(&self.real.database)?;
         let changed = || format!("something else has changed the replacement of {}", self.real.namespace());
         let new = self.stand_in.look_up(client)?.filter(|new| new.uuid == loaded.uuid).with_context(changed)?;
+        ensure!(loaded.documents == 0 || new.count(client)? == loaded.documents, changed());
         check_no_zones(client, &self.real)?;
         Ok(Swap { real: self.real.clone(), old: self.real.look_up(client)?, new })
     }
