@@ -166,6 +166,13 @@ def test_no_number_or_code_is_changed(client, load):
     assert [it["v"] for it in found(client.yard.lots)] == [*texts, *map(float, numbers)]
 
 
+def test_a_whole_number_that_json_would_round_is_reported(client, load):
+    numbers = [2**63 - 1, 10**20, 2**64, 12345678901234567890123, -(2**63) - 1]
+    lines = [json.dumps({"_id": id, "note": '"\\ 12345678901234567890123', "n": n}) for id, n in enumerate(numbers)]
+    assert "too long to keep" in load("long.json", "\n".join(lines), succeeds=False)
+    assert [it["n"] for it in found(client.yard.long)] == numbers[:3]
+
+
 def test_no_typed_value_is_changed(client, load):
     for kind, bad, good, wanted in [
         ("double()", "1e999", "1e3", 1000),

@@ -55,7 +55,9 @@ pub(crate) fn parse(text: &[u8]) -> Result<Value> {
 }
 
 pub(crate) fn read(text: &[u8]) -> Result<RawDocumentBuf> {
-    Ok(RawDocumentBuf::try_from(&to_document(parse(text)?)?)?)
+    let document = to_document(parse(text)?)?;
+    check_whole_numbers(text)?;
+    Ok(RawDocumentBuf::try_from(&document)?)
 }
 
 /// Fails for a document that would not read back the same: one with a repeated field, or with a field that is named
@@ -138,18 +140,38 @@ impl<'de> Visitor<'de> for UnrepeatedVisitor {
 }
 
 pub(crate) fn depth(text: &[u8]) -> usize {
-    let (mut depth, mut deepest, mut in_string, mut bytes) = (0_usize, 0, false, text.iter());
-    while let Some(byte) = bytes.next() {
-        match (byte, in_string) {
-            (b'"', _) => in_string = !in_string,
-            (b'\\', true) => _ = bytes.next(),
-            (b'{' | b'[', false) => depth += 1,
-            (b'}' | b']', false) => depth = depth.saturating_sub(1),
+    let (mut depth, mut deepest) = (0_usize, 0);
+    for byte in outside_strings(text) {
+        match byte {
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' => depth = depth.saturating_sub(1),
             _ => {}
         }
         deepest = deepest.max(depth);
     }
     deepest
+}
+
+/// The parser rounds to a double any that has more than 64 bits.
+fn check_whole_numbers(text: &[u8]) -> Result<()> {
+    let bare = String::from_iter(outside_strings(text).map(char::from));
+    for word in bare.split(|it: char| !it.is_ascii_alphanumeric() && !"+-.".contains(it)) {
+        if let (false, Err(_), Ok(double)) = (word.contains(['.', 'e', 'E']), word.parse::<i64>(), word.parse::<f64>())
+        {
+            let is_kept = double.to_string() == word || format!("{double:.0}") == word;
+            ensure!(is_kept, "{word} is too long to keep as a number; write it as a string, or as a $numberDecimal");
+        }
+    }
+    Ok(())
+}
+
+fn outside_strings(text: &[u8]) -> impl Iterator<Item = u8> {
+    let (mut in_string, mut is_escaped) = (false, false);
+    text.iter().copied().filter(move |&byte| {
+        in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = in_string && byte == b'\\' && !is_escaped;
+        !in_string
+    })
 }
 
 #[cfg(test)]
