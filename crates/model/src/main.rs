@@ -4,7 +4,7 @@
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
-//! `five` checks the gate of a larger group, and changes of its size.
+//! `five` checks the gate of a larger group, and changes of its size, and `returning` that machines which were replaced cannot form the group again.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
 //! and `reservations` of a retryable write through a router of format 30.
@@ -26,6 +26,7 @@ mod lost_claim_replicas;
 mod read_locks;
 mod replacement;
 mod reservations;
+mod returning;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -74,6 +75,7 @@ fn main() {
     }
     report(replacement::Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
     report(replacement::Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
+    returning::STORIES.into_iter().for_each(report);
 }
 
 fn report<M: Checkable>(model: M) {
@@ -104,6 +106,7 @@ impl Checkable for reservations::Reservations {}
 impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
+impl Checkable for returning::Returning {}
 impl Checkable for claim_replicas::ClaimReplicas {}
 
 /// Returns how many states there are, and a property that fails: an invariant with the steps that break it, or else an
