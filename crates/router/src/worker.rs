@@ -48,6 +48,7 @@ impl Worker {
 
     /// `via` is the member that relayed it, if any did.
     fn receive(&self, now: Now, from: NodeId, via: Option<MemberId>, message: NodeMessage) {
+        let nearest = NodeId { member: via.unwrap_or(from.member), ..from };
         match message {
             NodeMessage::Relayed { from: member, message } => {
                 if let (None, Ok(message)) = (via, NodeMessage::decode(&message)) {
@@ -64,7 +65,11 @@ impl Worker {
                 let mut links = driver.links();
                 links.note_listing(from.group, self.group_incarnations().of(from.group));
                 links.handle_introduction(now.instant, from, via, Introduction { identity, is_foreign });
-                if !is_foreign {
+                if via.is_none() {
+                    links.note_term(from, term);
+                }
+                links.require_vintage(now.instant, from.group, self.vintage_of(from.group));
+                if !is_foreign && !links.is_outdated(nearest) {
                     if from.group == GroupId::CATALOG && identity.is_primary {
                         self.routes().note_catalog_term(term);
                     }
@@ -79,7 +84,9 @@ impl Worker {
             | NodeMessage::Date(_)
             | NodeMessage::InDoubt(_)
             | NodeMessage::CatalogServes
-                if !self.driver().links().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
+                if !self.driver().links().is_trusted(nearest) => {}
+            NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::InDoubt(_)
+                if self.driver().links().is_outdated(nearest) => {}
             NodeMessage::InDoubt(_) if self.group_incarnations().of(from.group).is_none() => {}
             NodeMessage::Reply { id, clock, epoch, result, effort } => {
                 epoch.into_iter().for_each(|began| self.epochs().hear(began));
@@ -95,7 +102,14 @@ impl Worker {
                 }
                 self.abort_wounded(from.group, id, attempt, stall);
             }
-            NodeMessage::Membership(membership) => self.handle_membership(from.group, membership),
+            NodeMessage::Membership(membership) => {
+                if via.is_none()
+                    && let Some((founding, vintage)) = self.driver().links().note_membership(from, membership.version())
+                {
+                    self.note_vintage(from.group, founding, vintage);
+                }
+                self.handle_membership(from.group, membership)
+            }
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::CatalogServes => self.handle_catalog_serves(),
             NodeMessage::Date(date) => self.driver().handle_date(from.group, date),

@@ -11,7 +11,7 @@ use waybill_protocol::{GroupId, Membership};
 
 use super::Routing;
 use crate::error::{Cause, Result};
-use crate::runtime::lock;
+use crate::runtime::{Vintage, lock};
 
 /// Each group's addresses, which of them have been removed, and whether any has been in a key zone.
 #[derive(Default)]
@@ -56,6 +56,8 @@ impl Routing {
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
+            let vintage = Vintage { version: entry.membership_version, ..Vintage::default() };
+            self.note_vintage(entry.id, entry.group_incarnation, vintage);
             if self.process().group_incarnations.list(entry, self.floor()) {
                 self.forget_membership(entry.id);
             }
@@ -89,9 +91,11 @@ impl Routing {
                 self.hang_up(group);
             } else {
                 self.dial(group, addresses);
+                self.require_vintage(group, self.vintage_of(group));
             }
         }
         self.dial(GroupId::CATALOG, &self.catalog_addresses());
+        self.require_vintage(GroupId::CATALOG, self.vintage_of(GroupId::CATALOG));
     }
 
     /// Those that may be given data; at least one.

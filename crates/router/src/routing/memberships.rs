@@ -2,26 +2,43 @@
 //!
 //! A group decides who its members are, and any of them tells any router. So one good address is enough to find the
 //! rest, for the catalog as for the others. Routers copy the news into the catalog, for those that start later.
+//!
+//! Invariant: a router follows no node whose membership is older than one that it has heard of, from a member or the catalog.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_protocol::{GroupId, Membership};
+use waybill_protocol::{GroupId, GroupIncarnation, Membership};
 
 use super::{Chore, Routing};
-use crate::runtime::lock;
+use crate::runtime::{Vintage, lock};
 
-/// The latest heard from each group that has replaced a member.
 #[derive(Default)]
-pub(crate) struct Memberships(Mutex<BTreeMap<GroupId, Membership>>);
+pub(crate) struct Memberships {
+    /// The latest heard from each group that has replaced a member.
+    heard: Mutex<BTreeMap<GroupId, Membership>>,
+    vintages: Mutex<BTreeMap<(GroupId, GroupIncarnation), Vintage>>,
+}
 
 impl Routing {
+    pub(crate) fn note_vintage(&self, group: GroupId, group_incarnation: GroupIncarnation, vintage: Vintage) {
+        let mut vintages = lock(&self.process().memberships.vintages);
+        let known = vintages.entry((group, group_incarnation)).or_default();
+        *known = vintage.max(*known);
+    }
+
+    /// The latest of the incarnation that is listed.
+    pub(crate) fn vintage_of(&self, group: GroupId) -> Vintage {
+        let listed = self.process().group_incarnations.of(group);
+        listed.and_then(|it| lock(&self.process().memberships.vintages).get(&(group, it)).copied()).unwrap_or_default()
+    }
+
     pub(crate) fn handle_membership(&self, group: GroupId, membership: Membership) {
         let process = self.process();
         {
-            let mut memberships = lock(&process.memberships.0);
+            let mut memberships = lock(&process.memberships.heard);
             let known = memberships.entry(group).or_default();
             if membership.version() <= known.version() {
                 return;
@@ -34,7 +51,7 @@ impl Routing {
 
     /// It may have come from another incarnation. The group's members repeat theirs with every ping.
     pub(crate) fn forget_membership(&self, group: GroupId) {
-        lock(&self.process().memberships.0).remove(&group);
+        lock(&self.process().memberships.heard).remove(&group);
     }
 
     pub(crate) fn catalog_addresses(&self) -> Vec<String> {
@@ -43,14 +60,14 @@ impl Routing {
 
     /// An operator's list, with the replacements that this router has heard of.
     pub(crate) fn current_addresses(&self, group: GroupId, given: &[String]) -> Vec<String> {
-        lock(&self.process().memberships.0)
+        lock(&self.process().memberships.heard)
             .get(&group)
             .map_or_else(|| given.to_vec(), |membership| membership.correct(given))
     }
 
     /// If the catalog is behind, mends this entry, and sets about mending the catalog.
     pub(super) fn correct_addresses(&self, entry: &mut GroupEntry) {
-        let membership = lock(&self.process().memberships.0).get(&entry.id).cloned();
+        let membership = lock(&self.process().memberships.heard).get(&entry.id).cloned();
         let Some(membership) = membership.filter(|membership| membership.version() > entry.membership_version) else {
             return;
         };

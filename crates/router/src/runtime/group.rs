@@ -2,12 +2,15 @@
 //!
 //! Only a member's claim about itself is acted on. A higher term alone proves nothing: a member that is cut off may
 //! raise its own while the primary serves on.
+//!
+//! The one belief that could cost more is in a node with an outdated membership, which is therefore never followed.
 
 use std::time::Duration;
 
 use waybill_protocol::{Attempt, GroupIncarnation, Identity, Instant, LocationHint, MemberId, RouterMessage, Term};
 
 use super::detour::Detour;
+use super::vintage::Vintage;
 
 /// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
 const UNANSWERED_PINGS_MAX: u32 = 3;
@@ -33,6 +36,10 @@ pub(super) struct Group {
     up: Vec<bool>,
     /// From each member, on its present link.
     pub(super) introductions: Vec<Option<Introduction>>,
+    /// Likewise. A relay's stands for its primary's, since members heed only those with the same membership.
+    vintages: Vec<Vintage>,
+    /// The latest that this router knows the group to have had.
+    vintage: Vintage,
     /// The one whose terms it is counting.
     group_incarnation: Option<GroupIncarnation>,
     /// The one that the definitions on their way to it were meant for.
@@ -69,6 +76,8 @@ impl Group {
             addresses: addresses.to_vec(),
             up: vec![false; addresses.len()],
             introductions: vec![None; addresses.len()],
+            vintages: vec![Vintage::default(); addresses.len()],
+            vintage: Vintage::default(),
             group_incarnation: None,
             listed: None,
             term: Term(0),
@@ -95,6 +104,7 @@ impl Group {
         }
         self.addresses = addresses.to_vec();
         self.up.resize(addresses.len(), false);
+        self.vintages.resize(addresses.len(), Vintage::default());
         self.unanswered_in_trouble.resize(addresses.len(), 0);
     }
 
@@ -104,7 +114,22 @@ impl Group {
 
     /// The members that it has links to, but for any that it takes for the primary.
     pub(super) fn backups(&self) -> impl DoubleEndedIterator<Item = MemberId> {
-        self.members().filter(|&it| Some(it) != self.primary && self.is_up(it))
+        self.members().filter(|&it| Some(it) != self.primary && self.is_up(it) && !self.is_outdated(it))
+    }
+
+    pub(super) fn is_outdated(&self, member: MemberId) -> bool {
+        self.vintages.get(place_of(member)).is_none_or(|vintage| vintage.is_outdated_by(self.vintage))
+    }
+
+    pub(super) fn vintage_mut(&mut self, member: MemberId) -> Option<&mut Vintage> {
+        self.vintages.get_mut(place_of(member))
+    }
+
+    pub(super) fn require_vintage(&mut self, now: Instant, vintage: Vintage) {
+        self.vintage = vintage;
+        if self.detour.via().or(self.primary).is_some_and(|nearest| self.is_outdated(nearest)) {
+            self.lose_primary(now);
+        }
     }
 
     /// None in a group of five, where one backup and the primary are no majority.
@@ -116,6 +141,7 @@ impl Group {
     pub(super) fn handle_link(&mut self, now: Instant, member: MemberId, up: bool) {
         if let Some(link) = self.up.get_mut(place_of(member)) {
             (*link, self.introductions[place_of(member)]) = (up, None);
+            self.vintages[place_of(member)] = Vintage::default();
         }
         // Whatever was sent on the old link may be lost, and is resent when the primary is next heard from.
         if self.detour.via().or(self.primary) == Some(member) {

@@ -61,6 +61,10 @@ impl Runtime {
         self.local().links.borrow_mut().add_group(self.now().instant, group, addresses);
     }
 
+    pub(crate) fn require_vintage(&self, group: GroupId, vintage: super::Vintage) {
+        self.local().links.borrow_mut().require_vintage(self.now().instant, group, vintage);
+    }
+
     pub(crate) fn hang_up(&self, group: GroupId) {
         self.local().links.borrow_mut().remove_group(self.now().instant, group);
         self.local().witnesses.borrow_mut().dismiss(group);

@@ -51,6 +51,8 @@ pub(crate) struct Cluster {
     pub(crate) busy: Option<GroupId>,
     /// All that these groups say reaches the routers so much later.
     pub(crate) lags: BTreeMap<GroupId, Duration>,
+    /// What these groups say of their members, after each answer to a ping.
+    pub(crate) memberships: BTreeMap<GroupId, waybill_protocol::Membership>,
     /// Each with when it arrives, and at which router.
     lagging: Vec<(Instant, usize, GroupId, NodeMessage)>,
     /// Every link lacks room for a request of this size.
@@ -110,6 +112,7 @@ impl Cluster {
             no_room_from: usize::MAX,
             busy: None,
             lags: BTreeMap::new(),
+            memberships: BTreeMap::new(),
             lagging: Vec::new(),
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
@@ -412,6 +415,9 @@ impl Cluster {
                         _ if self.unanswered == Some((router, to)) => {}
                         Some(&lag) => self.lagging.push((self.now.instant + lag, router, to, leadership)),
                         None => worker.handle_message(self.now, node(to), leadership),
+                    }
+                    if let Some(membership) = self.memberships.get(&to) {
+                        worker.handle_message(self.now, node(to), NodeMessage::Membership(membership.clone()));
                     }
                 }
                 RouterMessage::Request { id, request } => {

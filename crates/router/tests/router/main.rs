@@ -34,6 +34,7 @@ mod livelocks;
 mod lookups;
 mod losses;
 mod medley;
+mod memberships;
 mod memory;
 mod missing;
 mod moves;

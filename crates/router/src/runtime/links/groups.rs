@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use waybill_catalog::GroupEntry;
 use waybill_protocol::{
-    Attempt, GroupId, Identity, Instant, LocationHint, MemberId, RequestId, RouterMessage, Term, Timestamp,
+    Attempt, GroupId, GroupIncarnation, Identity, Instant, LocationHint, MemberId, RequestId, RouterMessage, Term,
+    Timestamp,
 };
 
 use super::outbox::Outgoing;
 use super::{Links, NodeId};
 use crate::runtime::group::{Group, Introduction};
 use crate::runtime::inspections::Reach;
+use crate::runtime::vintage::Vintage;
 
 const UNSENT_LOCATION_HINTS_MAX: usize = 10_000;
 /// A removed group that has had no primary for this long has been stopped.
@@ -183,6 +185,34 @@ impl Links {
     /// The node on that link has said who it is, and is not foreign.
     pub(crate) fn is_trusted(&self, node: NodeId) -> bool {
         self.groups.get(&node.group).and_then(|group| group.introduction(node.member)).is_some_and(|it| !it.is_foreign)
+    }
+
+    pub(crate) fn is_outdated(&self, node: NodeId) -> bool {
+        self.groups.get(&node.group).is_some_and(|group| group.is_outdated(node.member))
+    }
+
+    pub(crate) fn require_vintage(&mut self, now: Instant, group: GroupId, vintage: Vintage) {
+        self.groups.get_mut(&group).into_iter().for_each(|group| group.require_vintage(now, vintage));
+    }
+
+    pub(crate) fn note_term(&mut self, node: NodeId, term: Term) {
+        if let Some(vintage) = self.groups.get_mut(&node.group).and_then(|group| group.vintage_mut(node.member)) {
+            vintage.term = vintage.term.max(term);
+        }
+    }
+
+    /// Returns what the node on that link now stands for, unless its disk is empty.
+    pub(crate) fn note_membership(&mut self, node: NodeId, version: u32) -> Option<(GroupIncarnation, Vintage)> {
+        let group = self.groups.get_mut(&node.group)?;
+        let was_outdated = group.is_outdated(node.member);
+        let vintage = group.vintage_mut(node.member)?;
+        vintage.version = vintage.version.max(version);
+        let vintage = *vintage;
+        // The `Leadership` that came just before was not heeded.
+        if was_outdated && !group.is_outdated(node.member) {
+            self.outbox.push(Outgoing::Ping(node));
+        }
+        Some((group.introduction(node.member)?.identity.group_incarnation?, vintage))
     }
 
     /// What the node at each of the group's addresses says of itself, if it answers as that member.
