@@ -240,6 +240,8 @@ pub enum Rule {
     VoteFloor,
     /// A node that has been replaced is not heeded, and stops.
     ShutOutPredecessor,
+    /// A member that hears of a membership which its log lacks takes part only if the others know its disk. The replica's tests switch it off.
+    DoubtOnLaterMembership,
     /// No directory is marked with a version until every member speaks it.
     CheckBuilds,
     /// A group answers with its version only once that is majority-committed.

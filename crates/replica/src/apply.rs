@@ -97,7 +97,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         (self.applier.damage.is_some() || self.applied() < readable_after).then_some(readable_after)
     }
 
-    pub(crate) fn apply_committed(&mut self) {
+    pub(crate) fn finish_applying(&mut self) {
         if let Some(Applying { through, changes_membership, frees_space, .. }) = self.applier.applying
             && let Some(result) = self.store.finish_apply()
         {
@@ -115,6 +115,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
             self.settle_proposals();
         }
+    }
+
+    pub(crate) fn apply_committed(&mut self) {
+        self.finish_applying();
         if self.apply_at() == Some(self.now)
             && !self.has_stopped()
             && let first = LogIndex(self.applied().0 + 1)

@@ -44,7 +44,9 @@ const CONTESTED_FOR: u32 = 2;
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The one that its messages name.
     pub(crate) fn disk_generation(&self) -> DiskGeneration {
-        let disk_generation = if self.gate.is_closed() {
+        let disk_generation = if self.doubt.is_some() {
+            DiskGeneration::default()
+        } else if self.gate.is_closed() {
             self.claim.disk_generation
         } else {
             self.disk_generation_of(self.config.member)
@@ -54,6 +56,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn disk_generation_of(&self, member: MemberId) -> DiskGeneration {
         self.log().disk_generations().get(&member).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn has_held_or_claimed(&self, disk_generation: DiskGeneration) -> bool {
+        disk_generation.is_same_as(self.disk_generation_of(self.config.member))
+            || disk_generation.is_same_as(self.claim.disk_generation)
     }
 
     pub(crate) fn known_disks(&self, body: &Body) -> Box<[u64]> {
@@ -74,6 +81,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (number, draw) = (highest.number.saturating_add(1), self.random.random());
         self.claim =
             Claim { disk_generation: DiskGeneration { number, draw, is_held: false, ..highest }, ..Claim::default() };
+    }
+
+    /// They may have been given out by machines that were no longer members, and would turn the true ones out.
+    pub(crate) fn forget_disk_generations(&mut self) {
+        let has_held_one = self.disk_generation_of(self.config.member).number > 0;
+        self.log_mut().forget_disk_generations();
+        if has_held_one || self.claim.disk_generation.number != 1 {
+            self.claim = Claim::default();
+            self.claim_disk_generation();
+        }
+        self.claim.outranked_by = None;
     }
 
     /// A silent peer may know of disk generations that this disk has forgotten, as it may of terms. So the number leaps too.
@@ -142,7 +160,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.note_dispute();
         }
         if !self.gate.is_closed() {
-            self.return_to_gate(rival.disk_generation);
+            tracing::warn!(
+                "another disk has claimed this member's place; this one will catch up before it votes again"
+            );
+            let is_held = rival.disk_generation.is_held;
+            self.counters.lost_disks += u64::from(is_held);
+            // A rival that only asked may have promised nothing, and then this disk is as good as any after a reboot.
+            self.return_to_gate(is_held.then(|| "older than another that has been this member".to_owned()));
         }
         self.claim.outranked_by = self.claim.outranked_by.into_iter().chain([rival.disk_generation]).reduce(higher);
         if rival.is_active {
@@ -151,16 +175,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// It is a new run from here on, so that nothing which was said to the old one counts.
-    fn return_to_gate(&mut self, rival: DiskGeneration) {
-        tracing::warn!("another disk has claimed this member's place; this one will catch up before it votes again");
-        self.counters.lost_disks += u64::from(rival.is_held);
+    pub(crate) fn return_to_gate(&mut self, lost: Option<String>) {
         if let Err(error) = self.mark.store(None) {
             self.stop(format!("erasing the mark: {error}"));
         }
         self.become_follower(self.term());
         self.claim = Claim { disk_generation: self.disk_generation(), ..Claim::default() };
-        // A rival that only asked may have promised nothing, and then this disk is as good as any after a reboot.
-        let lost = rival.is_held.then(|| "older than another that has been this member".to_owned());
         self.gate = Gate::Closed { lost };
         self.incarnation = Incarnation(self.random.random());
         (self.outbox, self.following) = (Default::default(), Following::default());

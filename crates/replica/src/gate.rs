@@ -164,6 +164,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn try_proof_by_peers(&mut self) {
+        if self.doubt.is_some() {
+            return;
+        }
         // The earlier run may have been a founder that died in good time, but the group has gone on since.
         if self.is_founder() && self.has_had_a_rival() && self.reports().any(|report| report.end.index.0 > 0) {
             tracing::warn!("this group is not new, so this member's empty disk counts as lost");
@@ -217,7 +220,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.claim_by_vouching(Vouching { after, first });
         // At the gate, peers that have answered are still heeded, so that no more is lost than has to be.
         let end = self.reports().map(|report| report.end).max().filter(|_| closed).unwrap_or_default();
-        self.replacing.must_ask_again = false;
+        (self.replacing.must_ask_again, self.doubt) = (false, None);
         self.bind(Floor { end, learner: false });
         true
     }
@@ -281,7 +284,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.set_floor(Some(Floor { end: floor.end.max(end), ..floor }));
     }
 
-    fn set_floor(&mut self, floor: Option<Floor>) {
+    pub(crate) fn set_floor(&mut self, floor: Option<Floor>) {
         let standing = Standing { floor, ..self.log().standing() };
         self.log_mut().set_standing(standing);
     }
@@ -310,7 +313,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn gate_waits_for(&self) -> Option<String> {
-        if let Some(wait) = self.membership_waits_for().or_else(|| self.disk_generation_waits_for()) {
+        if let Some(wait) =
+            self.membership_waits_for().or_else(|| self.doubt_waits_for()).or_else(|| self.disk_generation_waits_for())
+        {
             return Some(wait);
         }
         let lost = match &self.gate {

@@ -97,9 +97,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Says whether the history from `parting` on may now be replaced with that of `term`. If not, the disk is full or
     /// failing, and the caller's work comes round again.
     pub(crate) fn set_aside_if_given_up(&mut self, parting: Parting, term: Term) -> bool {
-        if !self.is_given_up(parting, term) {
-            return true;
-        }
+        !self.is_given_up(parting, term) || self.set_aside(parting)
+    }
+
+    pub(crate) fn set_aside(&mut self, parting: Parting) -> bool {
         let log = &self.raft.store().log;
         let (first, end) = (parting.first(), log.end());
         if self.applier.full {
@@ -116,8 +117,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         tracing::warn!(
             first = first.map(|first| first.0),
             last = end.index.0,
-            "this member holds writes that the group gave up when an operator vouched for a disk. They may have been \
-             acknowledged, and have been set aside: read them with `waybill given-up`"
+            "this member holds writes that the group has gone on without, as when an operator vouches for a disk. They may \
+             have been acknowledged, and have been set aside: read them with `waybill given-up`"
         );
         self.counters.histories_set_aside += 1;
         true

@@ -14,6 +14,7 @@ mod consensus;
 mod disk_generation;
 mod dispute;
 mod donor;
+mod doubt;
 mod echo;
 mod election;
 mod events;

@@ -10,7 +10,7 @@
 //!    replacements in one order. From that entry on, no primary counts the predecessor's syncs. So by the time that it is
 //!    shut out, *both* other members hold every committed entry, and its disk is not one of only two copies.
 //! 2. A message is heeded only between nodes with the same membership, and a member syncs its membership before it answers a
-//!    probe. A node that hears of a later membership adopts it, and leaves if it is left out.
+//!    probe. A node that hears of a later membership adopts it, and leaves if it is left out. See also `doubt`.
 //! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
 //!    asks twice: a member that forgets the membership after its second answer is told again by the other.
 //!
@@ -152,7 +152,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_farewell(&mut self, from: MemberId, membership: Membership) {
         let version = membership.version();
-        self.adopt_membership(membership);
+        self.hear_of_membership(membership);
         if !self.gate.is_lost() {
             self.send_once_durable(from, Body::Dismissal { version });
         }

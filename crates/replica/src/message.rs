@@ -51,6 +51,11 @@ impl PeerMessage {
         }
     }
 
+    /// A probe that claims no disk generation, from a member that is in doubt of its own.
+    pub(crate) fn is_from_doubter(&self) -> bool {
+        matches!(self.body, Body::Probe { .. }) && self.disk_generation.number == 0
+    }
+
     /// Whether it carries a router's request, or the answer to one.
     pub fn is_relayed(&self) -> bool {
         matches!(self.body, Body::Relay { .. })

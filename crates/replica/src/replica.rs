@@ -13,6 +13,7 @@ use crate::confirm::Confirmations;
 use crate::consensus::{RaftStorage, start_raft};
 use crate::disk_generation::Claim;
 use crate::donor::Donation;
+use crate::doubt::Doubt;
 use crate::echo::Echoes;
 use crate::election::ElectionTimer;
 use crate::gate::Gate;
@@ -49,6 +50,7 @@ pub struct Replica<S, F: LogFiles, M> {
 
     pub(crate) gate: Gate,
     pub(crate) claim: Claim,
+    pub(crate) doubt: Option<Doubt>,
     pub(crate) disputed_until: Instant,
     pub(crate) replacing: Replacing,
     pub(crate) size: Size,
@@ -112,6 +114,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             raft: start_raft(&config, log)?,
             gate: Gate::Closed { lost: None },
             claim: Claim::default(),
+            doubt: None,
             disputed_until: now,
             replacing: Replacing::default(),
             size: Size::AS_FOUNDED,
@@ -158,6 +161,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now;
         self.stop_if_machine_is_restored();
         let from = self.admit(&message)?;
+        if self.doubt.is_some() && !message.body.is_about_membership() {
+            self.handle_in_doubt(message);
+            return None;
+        }
         if let Body::Echo { round } = message.body {
             self.witnesses.note_answer(from, round);
         }
@@ -193,7 +200,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
-            Body::Membership(membership) => self.adopt_membership(membership),
+            Body::Membership(membership) => self.hear_of_membership(membership),
             Body::Apply(application) => self.handle_application(from, application),
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),
@@ -239,6 +246,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn tick(&mut self, overdue: Duration) {
+        self.tend_doubt();
         self.probe_peers();
         self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {

@@ -93,12 +93,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     fn discard_store(&mut self) {
         tracing::warn!("there is no room for a copy beside this store, and the others have sound ones: discarding it");
         self.room.inquiry = None;
+        self.room.has_discarded = self.wipe_store();
+    }
+
+    /// Says whether it has.
+    pub(crate) fn wipe_store(&mut self) -> bool {
         self.drop_donation();
         // Whatever comes of it, nothing is read or applied until a copy is installed.
-        self.applier.damage.get_or_insert_with(|| "it was being discarded to make room for a copy".to_owned());
+        self.applier.damage.get_or_insert_with(|| "it was being discarded for a copy".to_owned());
         self.applier.applied = LogPosition::default();
         self.applier.replacements += 1;
         let wiped = self.store.wipe();
-        self.room.has_discarded = self.check(wiped).is_some();
+        self.check(wiped).is_some()
     }
 }

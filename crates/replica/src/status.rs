@@ -205,7 +205,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.following.contradicted_in == Some(self.term()) {
             return Some(
                 "an operator: the primary lacks writes that this member knows to be committed, as happens when \
-                two disks are put back to old copies; keep this data directory, and restart on an empty one"
+                two disks are put back to old copies; this disk may hold the only copy, so do not erase it"
                     .to_owned(),
             );
         }

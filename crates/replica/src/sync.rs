@@ -93,7 +93,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn start_sync(&mut self) {
         // A lost disk is left as it was found until it has a floor, or the next start could not tell that it is lost.
-        if self.gate.is_lost() || self.has_stopped() {
+        if self.gate.is_lost() || self.doubt.is_some() || self.has_stopped() {
             return;
         }
         if let Some(job) = self.log_mut().take_job() {

@@ -8,14 +8,14 @@ use crate::chaos::{busy_group, for_each_seed, lose_disk, loses_writes, recover, 
 use crate::disk::Image;
 use crate::harness::{Group, Member};
 
-fn with_five_places(mut group: Group) -> Group {
+pub(crate) fn with_five_places(mut group: Group) -> Group {
     group.config.addresses = (1..=5).map(|member| format!("member-{member}")).collect();
     group.members.resize_with(5, Member::default);
     group
 }
 
 /// With the primary, and then the backups.
-fn five(seed: u64) -> (Group, [usize; 5]) {
+pub(crate) fn five(seed: u64) -> (Group, [usize; 5]) {
     let mut group = with_five_places(Group::new(seed, |_| {}));
     group.write(10);
     recover(&mut group);
@@ -27,18 +27,18 @@ fn is_well(group: &Group, member: usize) -> bool {
     group.members[member].replica.is_some() && group.status(member).state != State::Recovering
 }
 
-fn cut(group: &mut Group, these: &[usize], those: &[usize]) {
+pub(crate) fn cut(group: &mut Group, these: &[usize], those: &[usize]) {
     for (&one, &other) in these.iter().flat_map(|one| those.iter().map(move |other| (one, other))) {
         (group.cut[one][other], group.cut[other][one]) = (true, true);
     }
 }
 
-fn copy_of(group: &Group, member: usize) -> Image {
+pub(crate) fn copy_of(group: &Group, member: usize) -> Image {
     let image = group.members[member].disk.0.borrow();
     Image { store: image.flushed.clone(), checkpoint: None, ..image.clone() }
 }
 
-fn reboot_on(group: &mut Group, member: usize, image: Image) {
+pub(crate) fn reboot_on(group: &mut Group, member: usize, image: Image) {
     group.lose_power(member);
     *group.members[member].disk.0.borrow_mut() = image;
     group.start(member);

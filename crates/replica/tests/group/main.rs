@@ -13,6 +13,7 @@ mod identity;
 mod replacing;
 mod restored;
 mod resync;
+mod returning;
 mod room;
 mod rot;
 mod unwell;

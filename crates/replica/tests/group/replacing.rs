@@ -6,7 +6,7 @@ use crate::chaos::{for_each_seed, repair};
 use crate::harness::{ALL, Group};
 
 /// The old node runs on, as the twin.
-fn start_replacement(group: &mut Group, member: usize) {
+pub(crate) fn start_replacement(group: &mut Group, member: usize) {
     group.twin = Some((member, std::mem::take(&mut group.members[member])));
     let usual = group.config.clone();
     group.config.replaces = Some(std::mem::replace(&mut group.config.addresses[member], "new".to_owned()));

@@ -127,6 +127,10 @@ impl<F: LogFiles> Log<F> {
         self.state_changed |= self.disk_generations.insert(member, disk_generation) != Some(disk_generation);
     }
 
+    pub fn forget_disk_generations(&mut self) {
+        self.state_changed |= !std::mem::take(&mut self.disk_generations).is_empty();
+    }
+
     /// The latest that this member has heard of. Heeding it is a promise like those in its standing.
     pub fn membership(&self) -> &Membership {
         &self.membership
@@ -144,6 +148,10 @@ impl<F: LogFiles> Log<F> {
     pub fn set_known_commit(&mut self, committed: LogPosition) {
         assert!(committed.term.0 > 0 && committed.index.0 > 0, "{committed:?} names no entry");
         self.state_changed |= self.known_commit.replace(committed) != Some(committed);
+    }
+
+    pub fn forget_known_commit(&mut self) {
+        self.state_changed |= self.known_commit.take().is_some();
     }
 
     /// The last that was appended or recovered, unless it has been rolled back. It may not be majority-committed.
