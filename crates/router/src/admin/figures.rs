@@ -11,7 +11,6 @@
 use std::collections::BTreeSet;
 
 use bson::{RawDocumentBuf, rawdoc};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::Code;
@@ -21,6 +20,7 @@ use super::inspect::GroupSize;
 use crate::ddl::{CollectionInfo, Ddl, doomed_by, in_use, within};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, Scope, perform};
+use crate::runtime::try_join_all;
 
 const COLLECTIONS_AT_ONCE: usize = 32;
 /// These first tries start again sooner than read more than `CHEAP_READ` of a collection in one group.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bson::{RawDocumentBuf, rawdoc};
-use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
 use waybill_document::{Cap, Code, Digest, Filter, FilterCache, IndexSpec, Needs, Sort, Validator, trusted};
 use waybill_protocol::{
@@ -14,6 +13,7 @@ use crate::ddl::{CollectionInfo, Ddl};
 use crate::error::{Cause, Fault, Result, unexpected_reply};
 use crate::operation::{Operation, Scope, perform};
 use crate::read::{Scan, ScanPlan};
+use crate::runtime::try_join_all;
 
 /// How one group ran a query.
 #[derive(Clone, Debug, Default)]

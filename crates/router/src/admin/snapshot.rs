@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, GroupEntry, Principals, Route, Stage, SystemCollection, View};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Read, ReadTime, Timestamp};
@@ -21,6 +20,7 @@ use crate::ddl::{CollectionInfo, Ddl, doomed_by};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, Scope, perform};
 use crate::read::whole;
+use crate::runtime::try_join_all;
 
 /// A router goes on asking the groups to keep a time for this long after it was last told to.
 const HOLD: Duration = Duration::from_secs(20);

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bson::rawdoc;
-use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use waybill_catalog::{ZoneHeirs, ZoneMap};
 use waybill_document::{Code, trusted};
@@ -18,6 +17,7 @@ use waybill_protocol::{
 use super::Changes;
 use crate::error::{Cause, unexpected_reply};
 use crate::routing::Bookmark;
+use crate::runtime::try_join_all;
 
 const COPIED_PAGE_BYTES: u32 = 1 << 20;
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
 use waybill_protocol::{ClaimRows, Glimpse, GroupId, Reservation, ReservationState, Rule, TransactionId, request};
 
 use super::Coordinator;
 use crate::error::Cause;
+use crate::runtime::try_join_all;
 
 const LOOKS_IN_FLIGHT_MAX: usize = 1000;
 

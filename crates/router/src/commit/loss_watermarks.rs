@@ -22,7 +22,6 @@ use std::time::Duration;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
@@ -37,7 +36,7 @@ use super::epochs::Epoch;
 use super::reserved_at_loss::ReservedAtLoss;
 use super::{Chore, Coordinator};
 use crate::error::{Cause, unexpected_reply};
-use crate::runtime::lock;
+use crate::runtime::{lock, try_join_all};
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
 /// By then every router that is well has heard of the loss, and reported.

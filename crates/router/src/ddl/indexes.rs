@@ -1,7 +1,6 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
 use bson::{RawArrayBuf, rawdoc};
-use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, request};
@@ -10,6 +9,7 @@ use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
 use crate::error::{Cause, Result, is_outage};
 use crate::operation::{Operation, perform_noted};
+use crate::runtime::try_join_all;
 
 /// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
 const LISTED_MAX: usize = 1000;

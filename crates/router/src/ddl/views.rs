@@ -12,7 +12,6 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bson::rawdoc;
-use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, Route, Stage, View, ViewHolders, database_of};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy};
@@ -22,7 +21,7 @@ use super::{Chore, Ddl};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::routing::{DEPTH_MAX, conflicting_collations, too_deep};
-use crate::runtime::lock;
+use crate::runtime::{lock, try_join_all};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 

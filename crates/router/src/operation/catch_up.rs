@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use waybill_catalog::Route;
 use waybill_protocol::request::{self, Acknowledged};
 use waybill_protocol::{GroupId, Query, ReadTime, Rule, Timestamp, Write, Written};
@@ -23,6 +23,7 @@ use super::{Operation, Scope};
 use crate::commit::Hearing;
 use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
+use crate::runtime::try_join_all;
 use crate::transaction::Limit;
 
 /// One group's result, which no lock shows to be current.

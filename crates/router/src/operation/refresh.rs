@@ -9,13 +9,14 @@
 
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Query, Read, ReadTime, Rule, Timestamp, Yield, request};
 
 use super::Operation;
 use crate::error::{Cause, Fault, is_transient};
+use crate::runtime::try_join_all;
 use crate::transaction::{Limit, Reading};
 
 /// The transaction holds its locks meanwhile, so a long scan is not worth checking.

@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawArrayBuf, rawdoc};
-use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
@@ -24,6 +23,7 @@ use super::misses::QueryKind;
 use super::results::shared;
 use crate::error::{Fault, unexpected_reply};
 use crate::operation::Operation;
+use crate::runtime::try_join_all;
 
 /// More entries than there are groups would point to most of them. This is for small clusters.
 const ENTRIES_AMPLE: usize = 32;

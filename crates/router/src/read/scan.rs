@@ -2,7 +2,6 @@
 
 mod current;
 mod first_pages;
-mod join;
 mod locking;
 mod open;
 mod request;

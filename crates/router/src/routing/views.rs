@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bson::rawdoc;
-use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use waybill_catalog::{CollectionEntry, Route, SystemCollection, View, ViewHolders, database_of};
 use waybill_document::{Code, Collation, trusted};
@@ -11,6 +10,7 @@ use waybill_protocol::{CollectionId, Document, GroupId, Occupancy, Probe, Term, 
 
 use super::Routing;
 use crate::error::{Cause, Result};
+use crate::runtime::try_join_all;
 
 pub(crate) const DEPTH_MAX: usize = 20;
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select, try_join_all};
+use futures::future::{Either, select};
 use rustc_hash::FxHashSet;
 use waybill_catalog::{Groups, Route};
 use waybill_document::{WorkMeter, trusted};
@@ -13,6 +13,7 @@ use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Statement}
 
 use crate::error::Fault;
 use crate::operation::Operation;
+use crate::runtime::try_join_all;
 
 /// After this long without an answer from one index shard, the next is tried too.
 const INDEX_SHARD_PATIENCE: Duration = Duration::from_millis(30);

@@ -8,7 +8,6 @@
 //! background: a group passes one on until every group bars it, and a group that joins is given all of an elder's.
 
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use futures::stream::try_unfold;
 use waybill_catalog::Route;
 use waybill_document::Code;
@@ -18,7 +17,7 @@ use super::{Chore, Redactor, Writes};
 use crate::error::Cause;
 use crate::operation::Operation;
 use crate::routing::{Bookmark, PAGES_AT_ONCE};
-use crate::runtime::lock;
+use crate::runtime::{lock, try_join_all};
 
 const PUBLICATIONS_PER_WINDOW: u32 = 8;
 

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, WorkMeter};
@@ -17,7 +17,7 @@ use super::current::{changed_search, is_costly_to_check, unlocked};
 use super::post::inserted;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
-use crate::runtime::rarely;
+use crate::runtime::{rarely, try_join_all};
 use crate::transaction::{Company, rests_on_its_lock};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;

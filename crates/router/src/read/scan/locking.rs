@@ -3,7 +3,7 @@
 //! That is so if reads of the same shape usually are followed by writes, or if a group says that the document is
 //! contended. The transaction then queues before its client has seen a version, and its updates need no round trip.
 
-use futures::future::{join, try_join_all};
+use futures::future::join;
 use waybill_catalog::Groups;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Locked, Page, ReadTime, StatementResult, Timestamp, Yield};
@@ -12,6 +12,7 @@ use super::open::first_time;
 use super::{Fetched, Pages, Scan};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Loan, Operation};
+use crate::runtime::try_join_all;
 use crate::transaction::{ReadShape, Transaction, Unwritten};
 use crate::write::{Ahead, LockAnswer};
 

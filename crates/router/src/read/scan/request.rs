@@ -2,11 +2,11 @@
 
 use waybill_protocol::{BackupRead, Document, GroupId, Page, Query, Read, ReadIndex, ReadTime, Yield};
 
-use super::join::all_unless_any_fails;
 use super::stranded::Asks;
 use super::{Fetched, PAGE_DOCUMENTS, Scan};
 use crate::error::{Cause, Fault};
 use crate::operation::{Loan, Operation};
+use crate::runtime::try_join_all;
 
 /// A page has more documents if they are small.
 const PAGE_BYTES_MIN: usize = 256 << 10;
@@ -20,8 +20,7 @@ impl Scan {
         time: ReadTime,
     ) -> Result<Vec<Fetched>, Fault> {
         let asks = Asks::default();
-        let read =
-            || all_unless_any_fails(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
+        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
         self.outlast_outages(operation, places, time, &asks, read).await
     }
 
