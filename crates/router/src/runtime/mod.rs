@@ -46,9 +46,9 @@ pub(crate) use self::group::Introduction;
 use self::inspections::Inspections;
 pub use self::inspections::Reach;
 pub(crate) use self::join::try_join_all;
-use self::links::Links;
 pub(crate) use self::links::{Answer, Watch, cut_off, usurped};
 pub use self::links::{Effect, NodeId};
+use self::links::{Links, SendOrder};
 use self::pacer::Pace;
 pub use self::pacer::Pacer;
 pub(crate) use self::queues::DatabaseQueues;
@@ -80,6 +80,7 @@ pub(crate) struct Shared {
     peer_clocks: Mutex<PeerClocks>,
     /// When some worker should next tidy up for the whole process.
     housekeeping_due: Mutex<Instant>,
+    send_order: SendOrder,
     workers: Counter,
     attempts: Counter,
     seeds: Mutex<SmallRng>,
@@ -112,6 +113,7 @@ impl Shared {
             clock: SharedClock::default(),
             peer_clocks: Mutex::default(),
             housekeeping_due: Mutex::default(),
+            send_order: SendOrder::default(),
             workers: Counter::default(),
             attempts: Counter::default(),
             seeds: Mutex::new(seeds),
@@ -135,7 +137,7 @@ impl Local {
     pub(crate) fn new(shared: &Shared, now: Now) -> Self {
         let mut random = SmallRng::from_rng(&mut *lock(&shared.seeds));
         let first = random.next_u64();
-        let mut links = Links::new(shared.id, shared.config.election_wait, first);
+        let mut links = Links::new(shared.id, shared.config.election_wait, first, shared.send_order.clone());
         links.add_group(now.instant, GroupId::CATALOG, &shared.config.catalog);
         Self {
             is_first: shared.workers.increment() == 0,

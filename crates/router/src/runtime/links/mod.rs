@@ -11,6 +11,7 @@ mod flight;
 mod flights;
 mod groups;
 mod outbox;
+mod send_order;
 mod sweep;
 
 use std::collections::BTreeSet;
@@ -32,6 +33,7 @@ use self::flight::{Flight, STALLED_AFTER, Waiter};
 use self::flights::Flights;
 pub use self::outbox::Effect;
 use self::outbox::Outgoing;
+pub(crate) use self::send_order::SendOrder;
 use self::sweep::{RESEND_AFTER, SWEEP_GAP};
 use super::group::Group;
 use super::removed::{StandIn, stand_in};
@@ -89,11 +91,12 @@ pub(crate) struct Links {
     outbox: Vec<Outgoing>,
     /// Requests that their links had no room for.
     held_back: BTreeSet<RequestId>,
+    send_order: SendOrder,
 }
 
 impl Links {
     /// A suspect is named to every thread of every router, so each numbers its requests from a `random` place.
-    pub(crate) fn new(router: RouterId, election_wait: Duration, random: u64) -> Self {
+    pub(crate) fn new(router: RouterId, election_wait: Duration, random: u64, send_order: SendOrder) -> Self {
         Self {
             router,
             election_wait,
@@ -109,6 +112,7 @@ impl Links {
             cut_off_since: None,
             outbox: Vec::new(),
             held_back: BTreeSet::new(),
+            send_order,
         }
     }
 
@@ -371,10 +375,52 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_large_request_waits_behind_another_threads_older_ones_while_those_are_moving() {
+        let primary = NodeId { group: GroupId(0), member: MemberId(1) };
+        let at = |milliseconds| Instant(Duration::from_millis(milliseconds));
+        let id = waybill_protocol::TransactionId { session: waybill_protocol::SessionId([7; 16]), number: 1 };
+        let ask = |links: &mut Links, now, ids| {
+            links.send(now, primary.group, waybill_protocol::request::BarExpired(vec![id; ids]).into(), None)
+        };
+        let sent = |links: &mut Links, now, room: usize| {
+            let count = std::cell::Cell::new(0);
+            links.drain(
+                now,
+                Timestamp::ZERO,
+                |_, _| count.get() < room,
+                |effect| {
+                    if matches!(effect, Effect::Send { message: RouterMessage::Request { .. }, .. }) {
+                        count.update(|count| count + 1);
+                    }
+                },
+            );
+            count.get()
+        };
+        for gets_stuck in [false, true] {
+            let order = SendOrder::default();
+            let [crowded, quiet] = &mut [(); 2].map(|()| {
+                let mut links = Links::new(RouterId(1), Duration::from_secs(10), 0, order.clone());
+                links.add_group(at(0), primary.group, &["a".into()]);
+                links.handle_link(at(0), primary, true);
+                links.handle_leadership(at(0), primary, None, Term(1), Some(primary.member));
+                links
+            });
+            (0..2).for_each(|_| _ = ask(crowded, at(0), 5000));
+            assert_eq!(sent(crowded, at(2000), 1), 1);
+            ask(quiet, at(2000), 5000);
+            assert_eq!(sent(quiet, at(2000), 9), 0);
+            ask(quiet, at(2000), 1);
+            assert_eq!(sent(quiet, at(2000), 9), 1);
+            assert!(gets_stuck || sent(crowded, at(2001), 1) == 1);
+            assert_eq!(sent(quiet, at(if gets_stuck { 3000 } else { 2001 }), 9), 1);
+        }
+    }
+
+    #[test]
     fn large_requests_wait_while_their_relay_says_that_it_is_full() {
         let (group, start) = (GroupId(0), Instant::default());
         let [primary, backup] = [1, 2].map(|member| NodeId { group, member: MemberId(member) });
-        let mut links = Links::new(RouterId(1), Duration::from_secs(10), 0);
+        let mut links = Links::new(RouterId(1), Duration::from_secs(10), 0, SendOrder::default());
         links.add_group(start, group, &["a", "b", "c"].map(String::from));
         links.handle_link(start, backup, true);
         links.handle_leadership(start, primary, Some(backup.member), Term(1), Some(primary.member));

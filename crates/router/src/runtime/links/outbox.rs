@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use waybill_catalog::Groups;
 use waybill_protocol::{
     BackupPage, GroupId, Instant, LARGE_MESSAGE_BYTES, MemberId, RequestId, RouterMessage, Timestamp, encode,
     encoded_size,
 };
 
+use super::sweep::SWEEP_GAP;
 use super::{Links, NodeId};
 use crate::runtime::group::Group;
 
@@ -61,8 +63,11 @@ impl Links {
         let reaches_catalog = self.reads_users && self.serving_term(GroupId::CATALOG).is_some();
         let ping =
             RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall, reaches_catalog };
+        let (mut moving, mut is_giving_way) = (Groups::new(), false);
         for outgoing in self.outbox.drain(..) {
             let mut request = None;
+            // Only for a large request.
+            let mut unsent_since = None;
             let (id, member, message) = match &outgoing {
                 &Outgoing::Dial(group) => {
                     if let Some(Group { addresses, .. }) = self.groups.get(&group) {
@@ -83,6 +88,8 @@ impl Links {
                 Outgoing::Request(id) => match self.flights.get(*id).filter(|flight| flight.is_unanswered()) {
                     Some(flight) => {
                         request = Some((*id, flight.bytes));
+                        unsent_since =
+                            (flight.bytes >= LARGE_MESSAGE_BYTES && !flight.was_sent).then_some(flight.started);
                         (flight.group, None, &flight.message)
                     }
                     None => continue,
@@ -101,6 +108,16 @@ impl Links {
             let must_wait = |bytes| !has_room(to, bytes) || bytes >= LARGE_MESSAGE_BYTES && group.detour.is_full(now);
             if let Some((id, _)) = request.filter(|&(_, bytes)| must_wait(bytes)) {
                 self.held_back.insert(id);
+                if let Some((started, place)) = unsent_since.zip(moving.iter().position(|&it| it == to.group)) {
+                    self.send_order.note_next(now, moving.swap_remove(place), started);
+                }
+                continue;
+            }
+            if let Some(((id, _), started)) = request.zip(unsent_since)
+                && self.send_order.must_wait(now, to.group, started)
+            {
+                self.held_back.insert(id);
+                is_giving_way = true;
                 continue;
             }
             if let RouterMessage::BackupRead { id, read } = message
@@ -117,6 +134,12 @@ impl Links {
                 group.take_riders().for_each(|rider| send(&rider));
             }
             send(message);
+            if let Some(started) = unsent_since {
+                self.send_order.note_sent(to.group, started);
+                if !moving.contains(&to.group) {
+                    moving.push(to.group);
+                }
+            }
             if let Some((id, bytes)) = request
                 && let Some(flight) = self.flights.get_mut(id)
             {
@@ -126,6 +149,10 @@ impl Links {
                     flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
                 }
             }
+        }
+        // No thread can wake another.
+        if is_giving_way {
+            self.sweep_by(now + SWEEP_GAP);
         }
     }
 }
