@@ -16,6 +16,8 @@ pub const OLDEST_FORMAT: u32 = if NEWEST_FORMAT > FIRST_ROLLING_FORMAT { NEWEST_
 pub struct VersionGate(u32);
 
 impl VersionGate {
+    /// A prepare record says which shard keys its pins cover.
+    pub const PINNED_KEYS: Self = Self(31);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -489,9 +489,7 @@ fn a_prepared_pin_holds_only_the_range_that_was_read() {
     move_beside_a_prepared_pin(false);
 }
 
-/// Open: see journal/bugs/sharding/bug-move_waits_for_a_pin_in_another_range.md.
 #[test]
-#[should_panic(expected = "document 2, and the range of site 3")]
 fn so_does_one_that_a_new_primary_has_inherited() {
     move_beside_a_prepared_pin(true);
 }

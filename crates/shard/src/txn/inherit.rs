@@ -141,27 +141,23 @@ impl Transactions {
         // All are in doubt at once: their routers may have died too.
         let now = env.now().instant;
         let prepared = PreparedTransaction::new(participant_list, prepared_at, now, now);
-        match stage {
+        let (prepare, pinned_keys) = match stage {
             Stage::Committed(time) => {
-                self.prepared.insert(PreparedTransaction { committed_at: Some(time), ..prepared })
+                self.prepared.insert(PreparedTransaction { committed_at: Some(time), ..prepared });
+                return Ok(());
             }
-            Stage::Prepared(prepare) => {
-                let view = log.view(store);
-                let staged = Staged::load(view, prepared_at)?;
-                let precommit_record = view.record(&keys::precommitted(prepared_at))?.unwrap_or_default();
-                let precommit_date = match precommit_record {
-                    PrecommitRecord::At(_) => view.record(&keys::precommit_date(prepared_at))?,
-                    PrecommitRecord::Absent | PrecommitRecord::Untimed => None,
-                };
-                self.list_holdings(
-                    env,
-                    data,
-                    PreparedTransaction { staged, precommit_record, precommit_date, ..prepared },
-                    prepare,
-                    holdings,
-                );
-            }
-        }
+            Stage::Prepared(prepare) => (prepare, None),
+            Stage::PreparedWithPinnedKeys(prepare, keys) => (prepare, Some(keys)),
+        };
+        let view = log.view(store);
+        let staged = Staged::load(view, prepared_at)?;
+        let precommit_record = view.record(&keys::precommitted(prepared_at))?.unwrap_or_default();
+        let precommit_date = match precommit_record {
+            PrecommitRecord::At(_) => view.record(&keys::precommit_date(prepared_at))?,
+            PrecommitRecord::Absent | PrecommitRecord::Untimed => None,
+        };
+        let prepared = PreparedTransaction { staged, precommit_record, precommit_date, pinned_keys, ..prepared };
+        self.list_holdings(env, data, prepared, prepare, holdings);
         Ok(())
     }
 }

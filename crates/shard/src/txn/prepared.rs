@@ -453,6 +453,7 @@ impl Transactions {
         mut prepared: PreparedTransaction,
         edits: Vec<FinishedEdit>,
         mut pinned: Vec<DocumentKey>,
+        logs_pinned_keys: bool,
     ) {
         let (attempt, prepared_at) = (prepared.participant_list.attempt, prepared.prepared_at);
         let mut shares = std::mem::take(&mut prepared.shares);
@@ -477,7 +478,10 @@ impl Transactions {
         let record = Record {
             participant_list: (&prepared.participant_list).into(),
             prepared_at,
-            stage: Stage::Prepared(prepare),
+            stage: match prepared.pinned_keys.as_ref().filter(|_| logs_pinned_keys) {
+                Some(keys) => Stage::PreparedWithPinnedKeys(prepare, keys.clone()),
+                None => Stage::Prepared(prepare),
+            },
         };
         log.append_record(&keys::prepared(prepared_at), &record);
         if !shares.is_empty() {

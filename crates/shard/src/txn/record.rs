@@ -10,6 +10,7 @@ use crate::data::edit::StoredEdit;
 use crate::data::increment::Increment;
 use crate::log::marks::Marks;
 use crate::log::overlay::View;
+use crate::txn::pinned_keys::PinnedKeys;
 
 impl From<&ParticipantList> for StoredParticipantList {
     fn from(&ParticipantList { id, attempt, ref groups, is_one_round }: &ParticipantList) -> Self {
@@ -42,9 +43,10 @@ impl From<StoredParticipantList> for ParticipantList {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Stage<P> {
+pub(crate) enum Stage<P, K = Box<PinnedKeys>> {
     Prepared(P),
     Committed(Timestamp),
+    PreparedWithPinnedKeys(P, K),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,18 +98,21 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
     let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
     while rows.advance()? {
         // Only the start of a `Record`, whose writes may run to megabytes.
-        let (_, _, stage): (StoredParticipantList, Timestamp, Stage<()>) = decode_row(rows.value())?;
-        prepared += usize::from(matches!(stage, Stage::Prepared(())));
+        let (_, _, stage): (StoredParticipantList, Timestamp, Stage<(), ()>) = decode_row(rows.value())?;
+        prepared += usize::from(!matches!(stage, Stage::Committed(_)));
     }
     Ok(prepared)
 }
 
 /// What a row holds, unless its transaction has been decided.
 pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(ParticipantList, Timestamp, PrepareRecord)>, StoreError> {
-    let Record { participant_list, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else {
-        return Ok(None);
-    };
-    Ok(Some((participant_list.into(), prepared_at, prepare)))
+    let Record { participant_list, prepared_at, stage } = decode_row(row)?;
+    Ok(match stage {
+        Stage::Prepared(prepare) | Stage::PreparedWithPinnedKeys(prepare, _) => {
+            Some((participant_list.into(), prepared_at, prepare))
+        }
+        Stage::Committed(_) => None,
+    })
 }
 
 /// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.

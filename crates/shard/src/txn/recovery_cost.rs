@@ -113,6 +113,7 @@ impl Transactions {
         let held = read_locks.map(DocumentKey::bytes).chain(prepare.pins.iter().map(|(_, pin)| &pin.0));
         let held = held.map(|key| 1 + key.len() / INHERITED_BYTES_PER_ROW);
         let bytes = open.map(|open| open.writes.bytes / INHERITED_BYTES_PER_ROW);
-        std::iter::once(ROWS_PER_FETCH).chain(bytes).chain(edits).chain(shares).chain(held)
+        let spans = waybill_protocol::encoded_size(&prepare.pinned_keys) / INHERITED_BYTES_PER_ROW;
+        std::iter::once(ROWS_PER_FETCH + spans).chain(bytes).chain(edits).chain(shares).chain(held)
     }
 }
