@@ -422,9 +422,47 @@ fn shapes_draw_on_the_budget() {
     assert_eq!(matches(test("$geoWithin", polygon(100_000, 10.0, 0.0)), vec![0, 0]), Err(BUDGET));
     assert_eq!(matches(test("$geoWithin", polygon(400, 0.001, 0.0)), polygon(400, 0.001, 0.0)), Ok(true));
     assert_eq!(matches(test("$geoIntersects", polygon(3000, 9.99, 0.0)), polygon(3000, 9.99, 0.5)), Ok(true));
-    assert_eq!(matches(test("$geoIntersects", line(50_000, 9.0)), line(50_000, 8.0)), Err(BUDGET));
+    assert_eq!(matches(test("$geoIntersects", line(50_000, 9.0)), line(50_000, 8.0)), Ok(true));
     assert!(keyed(doc! { "key": { "a": "2dsphere" } }, polygon(10_000, 10.0, 0.0)).is_ok());
     assert!(keyed(doc! { "key": { "a": "2dsphere" } }, line(10_000, 10.0)).is_ok());
+}
+
+/// Long edges that zigzag from one meridian to another, each a little north of the last.
+fn comb(teeth: i32, gap: f64, place: fn([f64; 2]) -> [f64; 2]) -> Document {
+    let zigzag = (0..2 * teeth).map(|at| [f64::from(at % 2 * 10) + f64::from(at / 2) / 1e4, f64::from(at + 1) * gap]);
+    let ring = zigzag.chain([[15.0, 5.0], [-5.0, 5.0], [-5.0, 0.0], [0.0, gap]]);
+    doc! { "type": "Polygon", "coordinates": [Vec::from_iter(ring.map(|at| place(at).to_vec()))] }
+}
+
+#[test]
+fn shapes_pay_for_their_worst_cases() {
+    let key = |shape: Document| keyed(doc! { "key": { "a": "2dsphere" } }, shape).map(drop);
+    let polygon = |rings: Vec<Vec<Bson>>| doc! { "type": "Polygon", "coordinates": rings };
+    assert_eq!(key(polygon(vec![star(50_000, 10.0, 0.0)])), Ok(()));
+    assert_eq!(key(comb(3000, 1e-4, |at| at)), Ok(()));
+    assert_eq!(key(comb(3000, 1e-30, |at| at)), Ok(()));
+    assert_eq!(key(comb(3000, 1e-30, |[x, y]| [y, x])), Ok(()));
+    assert_eq!(key(comb(3000, 1e-305, |at| at)), Err(BUDGET));
+
+    let corners = star(2500, 10.0, 0.0);
+    let tangle = (0..=2500).map(|at| corners[at * 1249 % 2500].clone()).collect();
+    assert_eq!(key(polygon(vec![tangle])), Err(Code(16755)));
+
+    let hole = |at: i32| {
+        let (x, y) = (f64::from(at % 50) / 10.0, f64::from(at / 50) / 10.0);
+        vec![bson!([x, y]), bson!([x + 0.05, y]), bson!([x, y + 0.05]), bson!([x, y])]
+    };
+    assert_eq!(key(polygon([star(100, 10.0, 0.0)].into_iter().chain((0..1500).map(hole)).collect())), Ok(()));
+
+    // Every pair of edges is in line, to within rounding.
+    let shuttle = |from: f64| {
+        let stops = (0..3000).map(|at| bson!([from, f64::from(at % 2 * 10) + f64::from(at) / 1e4]));
+        doc! { "type": "LineString", "coordinates": Vec::from_iter(stops) }
+    };
+    assert_eq!(
+        matches(doc! { "a": { "$geoIntersects": { "$geometry": shuttle(1e-300) } } }, shuttle(2e-300)),
+        Err(BUDGET)
+    );
 }
 
 #[test]

@@ -1,9 +1,13 @@
 //! Reading GeoJSON. No error quotes its input, since whoever builds an index may have no right to read that.
 
-use s2rst::s2::{Loop, Point, Polygon, polyline::Polyline};
+use s2rst::s2::{Point, polyline::Polyline};
 
-use super::{Pair, Place, Shapes, sphere::charge_crossings};
-use crate::{Result, value::Value, work};
+use super::{
+    Pair, Place, Shapes,
+    path::Path,
+    polygon::{Polygon, Ring},
+};
+use crate::{Result, value::Value};
 
 /// With this, a polygon is what lies to the left of its edges, even if that is most of the Earth.
 const STRICT_WINDING: &str = "urn:x-mongodb:crs:strictwinding:EPSG:4326";
@@ -56,37 +60,24 @@ fn path(positions: Value) -> Result<Vec<Point>> {
     Ok(vertices)
 }
 
-fn line(positions: Value) -> Result<Polyline> {
+fn line(positions: Value) -> Result<Path> {
     let line = Polyline::new(path(positions)?);
     ensure!(line.len() >= 2, BadValue, "GeoJSON LineString must have at least 2 vertices");
     line.validate().map_err(|reason| error!(BadValue, "GeoJSON LineString is not valid: {reason}"))?;
-    Ok(line)
+    Ok(Path::new(line))
 }
 
-fn ring(positions: Value, is_wound: bool) -> Result<Loop> {
-    let mut vertices = path(positions)?;
+fn ring(positions: Value, is_wound: bool) -> Result<Ring> {
+    let vertices = Polyline::new(path(positions)?);
     ensure!(vertices.first() == vertices.last(), BadValue, "Loop is not closed");
-    vertices.pop();
-    ensure!(vertices.len() >= 3, BadValue, "Loop must have at least 3 different vertices");
-    let mut ring = Loop::new(vertices);
-    ring.validate().map_err(|reason| error!(BadValue, "Loop is not valid: {reason}"))?;
-    if !is_wound {
-        ring.normalize();
-    }
-    Ok(ring)
+    ensure!(vertices.len() > 3, BadValue, "Loop must have at least 3 different vertices");
+    vertices.validate().map_err(|reason| error!(BadValue, "Loop is not valid: {reason}"))?;
+    let ring = Ring::new(Path::new(vertices))?;
+    Ok(if is_wound { ring } else { ring.smaller_side() })
 }
 
 fn polygon(rings: Value, is_wound: bool) -> Result<Polygon> {
-    charge_crossings(rings.items().map(Value::len).sum());
-    work::charge(work::STEP_WORK * rings.len().pow(2));
     let rings = each(rings, |positions| ring(positions, is_wound))?;
     ensure!(!is_wound || rings.len() == 1, BadValue, "Only one simple loop is allowed in a big polygon");
-    let exterior = rings[0].vertices().to_vec();
-    let polygon = Polygon::from_loops(rings);
-    if let Some(reason) = polygon.find_validation_error() {
-        bail!(BadValue, "Polygon isn't valid: {reason}");
-    }
-    let are_holes = polygon.loop_at(0).vertices() == exterior && polygon.loops()[1..].iter().all(|it| it.depth() == 1);
-    ensure!(are_holes, BadValue, "Secondary loops must be holes in the first loop, and cannot be nested");
-    Ok(polygon)
+    Polygon::new(rings)
 }

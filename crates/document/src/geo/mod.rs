@@ -6,7 +6,9 @@ mod cells;
 mod geojson;
 mod near;
 mod outline;
+mod path;
 mod plane;
+mod polygon;
 mod region;
 mod sphere;
 

@@ -1,24 +1,26 @@
-//! Points, lines and polygons on the unit sphere. Nothing can interrupt the library, so each call is charged beforehand.
+//! Points, lines and polygons on the unit sphere.
 //!
 //! As in MongoDB, a point stands for the smallest cell that holds it, about a centimetre wide. So one on an edge touches that edge.
 
-use s2rst::s2::{Cell, Point, Polygon, Region, polyline::Polyline};
+use s2rst::s2::{Cell, Point, Region};
 use smallvec::SmallVec;
 
-use super::{Pair, outline::Outline};
+use super::{
+    Pair,
+    outline::Outline,
+    path::{EDGE_WORK, Path},
+    polygon::Polygon,
+};
 use crate::{Result, work};
 
 /// The parts of one geometry.
 #[derive(Debug, Default)]
 pub(crate) struct Shapes {
     pub points: SmallVec<[Point; 1]>,
-    pub lines: Vec<Polyline>,
+    pub lines: Vec<Path>,
     pub polygons: Vec<Polygon>,
 }
 
-/// Indexing a vertex of a polygon.
-const VERTEX_WORK: usize = 3000;
-pub(super) const EDGE_WORK: usize = 60;
 pub(super) const POINT_WORK: usize = 300;
 
 impl Pair {
@@ -45,26 +47,21 @@ impl Shapes {
 
     /// It errs towards yes.
     pub(super) fn touches(&self, cell: &Cell) -> bool {
-        work::charge(
-            POINT_WORK * (1 + self.polygons.len()) + EDGE_WORK * (self.points.len() + 4 * self.line_vertices()),
-        );
+        work::charge(POINT_WORK + EDGE_WORK * self.points.len());
         self.points.iter().any(|point| Region::contains_point(cell, point))
-            || self.lines.iter().any(|line| line.intersects_cell(cell))
-            || self.polygons.iter().any(|polygon| touches(polygon, cell))
+            || self.lines.iter().any(|line| line.touches(cell))
+            || self.polygons.iter().any(|polygon| polygon.touches(cell))
     }
 
     pub(super) fn intersects(&self, other: &Self) -> bool {
         let one_way = |a: &Self, b: &Self| {
             a.points.iter().any(|&point| b.touches(&Cell::from_point(point)))
-                || any_pair(&a.lines, &b.polygons, |line, polygon| Outline::of(polygon).meets_line(line))
+                || any_pair(&a.lines, &b.polygons, |line, polygon| Outline(polygon).meets_line(line))
         };
         one_way(other, self)
             || one_way(self, other)
-            || any_pair(&self.lines, &other.lines, |a, b| {
-                work::charge(EDGE_WORK / 4 * a.len() * b.len());
-                a.intersects(b)
-            })
-            || any_pair(&self.polygons, &other.polygons, |a, b| Outline::of(a).meets_polygon(b))
+            || any_pair(&self.lines, &other.lines, |a, b| a.edges().any(|edge| b.meets(edge)))
+            || any_pair(&self.polygons, &other.polygons, |a, b| Outline(a).meets_polygon(b))
     }
 
     /// Whether each part of `other` is within one of its polygons.
@@ -74,18 +71,17 @@ impl Shapes {
             self.polygons.iter().any(holds)
         };
         other.points.iter().all(|&point| any(&|it| touches_point(it, point)))
-            && other.lines.iter().all(|line| any(&|it| Outline::of(it).holds_line(line)))
-            && other.polygons.iter().all(|inner| any(&|it| Outline::of(it).holds_polygon(inner)))
+            && other.lines.iter().all(|line| any(&|it| Outline(it).holds_line(line)))
+            && other.polygons.iter().all(|inner| any(&|it| Outline(it).holds_polygon(inner)))
     }
 
     /// To its nearest part, in radians.
     pub(super) fn distance(&self, from: Point) -> f64 {
-        let vertices: usize = self.polygons.iter().map(Polygon::num_vertices).sum();
-        work::charge(EDGE_WORK * (self.points.len() + 2 * (self.line_vertices() + vertices)));
-        let nearest = self.points.iter().copied().chain(self.lines.iter().map(|line| line.project(from).0));
-        let angles =
-            nearest.map(|point| point.distance(from)).chain(self.polygons.iter().map(|it| it.get_distance(from)));
-        angles.map(|angle| angle.radians()).fold(f64::INFINITY, f64::min)
+        let vertices: usize = self.lines.iter().map(|line| line.vertices().len()).sum();
+        work::charge(EDGE_WORK * (self.points.len() + 2 * vertices));
+        let nearest = self.points.iter().copied().chain(self.lines.iter().map(|line| line.vertices().project(from).0));
+        let angles = nearest.map(|point| point.distance(from).radians());
+        angles.chain(self.polygons.iter().map(|it| it.distance(from))).fold(f64::INFINITY, f64::min)
     }
 
     /// To its furthest part, in radians.
@@ -95,10 +91,6 @@ impl Shapes {
             _ => std::f64::consts::PI - self.distance(Point::from_coords(-from.x(), -from.y(), -from.z())),
         }
     }
-
-    fn line_vertices(&self) -> usize {
-        self.lines.iter().map(Polyline::num_vertices).sum()
-    }
 }
 
 fn any_pair<A, B>(these: &[A], those: &[B], holds: impl Fn(&A, &B) -> bool) -> bool {
@@ -106,17 +98,7 @@ fn any_pair<A, B>(these: &[A], those: &[B], holds: impl Fn(&A, &B) -> bool) -> b
     these.iter().any(|this| those.iter().any(|that| holds(this, that)))
 }
 
-fn touches(polygon: &Polygon, cell: &Cell) -> bool {
-    work::charge(polygon.num_vertices());
-    polygon.intersects_cell(cell)
-}
-
 pub(super) fn touches_point(polygon: &Polygon, point: Point) -> bool {
     work::charge(POINT_WORK);
-    touches(polygon, &Cell::from_point(point))
-}
-
-/// For finding which of so many edges cross. That is quadratic if they are long and lie close together.
-pub(super) fn charge_crossings(edges: usize) {
-    work::charge(VERTEX_WORK * edges + edges * edges);
+    polygon.touches(&Cell::from_point(point))
 }
