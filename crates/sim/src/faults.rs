@@ -75,6 +75,8 @@ pub(crate) struct Weather {
     pub aimed: f64,
     pub stages: Vec<Stage>,
     pub clock_error_max_ms: i64,
+    /// The name of a group that may not have been added yet.
+    pub spare_group: Option<String>,
 }
 
 pub(crate) struct Nemesis {
@@ -132,6 +134,7 @@ impl Weather {
             fault_time_max: millis(dice.pick(&[500, 2500, 5000])),
             aimed: dice.pick(&[0.0, 0.5, 0.9]),
             stages: Stage::ALL.to_vec(),
+            spare_group: None,
             clock_error_max_ms: dice.pick(&[0, 20, 1000, 30_000, 600_000]),
         }
     }
@@ -218,11 +221,17 @@ impl Nemesis {
             }
             Fault::Shrink => {
                 let name = world.nodes[node].name().split('-').next().unwrap_or_default().to_owned();
+                let is_spare = self.weather.spare_group.as_ref() == Some(&name);
                 world.spawn(world.patient_lock_predictor(), async move |mut driver| {
-                    driver
-                        .call(crate::client::ADMIN, bson::doc! {"shrinkGroup": name, "maxTimeMS": 2000})
-                        .await
-                        .map(drop)
+                    let shrink = bson::doc! {"shrinkGroup": &name, "maxTimeMS": 2000};
+                    let error = driver.call(crate::client::ADMIN, shrink).await?.error();
+                    let is_known = error != Some(waybill_document::Code::ShardNotFound);
+                    crate::violation::ensure!(
+                        is_known || is_spare,
+                        crate::Promise::Progress,
+                        "shrinkGroup does not know {name}"
+                    );
+                    Ok(())
                 });
             }
             Fault::Handover => world.retire(node),

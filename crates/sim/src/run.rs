@@ -175,6 +175,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     }
     if FIVE_SEEDS.contains(&seed) {
         shape.members = 5;
+        weather.spare_group = workload.has_spare_group.then(|| format!("g{}", workload.groups));
         let faults = if seed.is_multiple_of(2) { [Fault::Replace, Fault::HarmDisk] } else { [Fault::Shrink; 2] };
         weather.faults.extend(faults.repeat(weather.faults.len().div_ceil(4)));
     }

@@ -349,7 +349,7 @@ impl Reply {
                 sent("finalizeUpgrade") || sent("addShard") && message.contains("does not speak format")
             }
             Some(Code::CursorNotFound) => sent("getMore"),
-            // It is a spare, or has been removed.
+            // Its sender checks that the group is a spare.
             Some(Code::ShardNotFound) => sent("shrinkGroup"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             // The collection was dropped before it could be rearranged.
