@@ -17,10 +17,13 @@ fn switching_off_any_rule_is_caught() {
     let chosen = std::env::var("WAYBILL_RULES").ok();
     let is_chosen =
         |rule: &&Rule| chosen.as_ref().is_none_or(|it| it.split(',').any(|name| name == format!("{rule:?}")));
+    let rules = std::sync::Mutex::new(Rule::ALL.iter().filter(is_chosen));
+    let next = || rules.lock().unwrap().next();
+    let search = || Vec::from_iter(std::iter::from_fn(next).map(|&rule| (rule, catch(rule))));
+    let at_once = std::thread::available_parallelism().unwrap().get().div_ceil(SEEDS_AT_ONCE as usize / 2);
     let verdicts: Vec<_> = std::thread::scope(|scope| {
-        let searches: Vec<_> =
-            Rule::ALL.iter().filter(is_chosen).map(|&rule| (rule, scope.spawn(move || catch(rule)))).collect();
-        searches.into_iter().map(|(rule, search)| (rule, search.join().unwrap())).collect()
+        let searches = Vec::from_iter((0..at_once).map(|_| scope.spawn(search)));
+        searches.into_iter().flat_map(|search| search.join().unwrap()).collect()
     });
     for (rule, verdict) in &verdicts {
         println!("{rule:?}: {}", verdict.as_deref().unwrap_or("NOT CAUGHT"));
