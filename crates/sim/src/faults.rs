@@ -228,7 +228,7 @@ impl Nemesis {
                     let is_known = error != Some(waybill_document::Code::ShardNotFound);
                     crate::violation::ensure!(
                         is_known || is_spare,
-                        crate::Promise::Progress,
+                        crate::Promise::SaneReply,
                         "shrinkGroup does not know {name}"
                     );
                     Ok(())

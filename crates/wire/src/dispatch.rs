@@ -76,7 +76,7 @@ pub(crate) async fn answer(
             }
             advice => advice != Advice::HangUp,
         };
-        reply::failure(reply, &error.cause, reply::labels(error));
+        reply::failure(reply, &error.cause, reply::labels(error, connection.is_watching.get()));
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
     connection.outcome.update(|so_far| match &outcome {

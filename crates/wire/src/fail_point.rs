@@ -11,12 +11,8 @@ use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::commands::{self, Command, Kind};
 use crate::dispatch::Answer;
-use crate::reply::{self, RETRYABLE_WRITE, TRANSIENT};
+use crate::reply::{self, RETRYABLE_CODES, RETRYABLE_WRITE, TRANSIENT};
 
-/// The codes of a failover or a network fault, to which MongoDB adds a label.
-const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
-/// The others after which it lets a change stream resume.
-const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 /// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
 const TRANSIENT_CODES: [i32; 6] = [24, 112, 239, 246, 251, 267];
 
@@ -41,6 +37,8 @@ pub(crate) struct Fault {
     write_concern_error: Option<RawDocumentBuf>,
     /// If given, even empty, these replace the labels that the code would get.
     labels: Option<Vec<String>>,
+    /// It stands for an error of the cursor itself, and is labelled as a real one is.
+    fails_in_cursor: bool,
 }
 
 impl FailPoints {
@@ -88,6 +86,7 @@ impl Fault {
             code: data.optional::<i64>("errorCode")?.map(|code| Code(code as i32)),
             write_concern_error: data.optional::<&bson::RawDocument>("writeConcernError")?.map(ToOwned::to_owned),
             labels: data.optional("errorLabels")?.map(owned),
+            fails_in_cursor: false,
         };
         // There are no internal clients to spare.
         data.ignore::<bool>(&["failInternalCommands"])?;
@@ -100,7 +99,6 @@ impl Fault {
         let code = data.optional::<i64>("errorCode")?.map_or(Code::InternalError, |code| Code(code as i32));
         let close_connection = data.flag("closeConnection")?;
         data.finish()?;
-        let is_resumable = RETRYABLE_CODES.contains(&code.0) || RESUMABLE_CODES.contains(&code.0);
         Ok(Self {
             commands: vec!["getMore".to_owned()],
             application: None,
@@ -108,7 +106,8 @@ impl Fault {
             close_connection,
             code: Some(code),
             write_concern_error: None,
-            labels: is_resumable.then(|| vec!["ResumableChangeStreamError".to_owned()]),
+            labels: None,
+            fails_in_cursor: true,
         })
     }
 
@@ -137,7 +136,7 @@ impl Fault {
         true
     }
 
-    /// As MongoDB would label the code. Real errors are never labelled by their code.
+    /// As MongoDB would label the code. Only a stream's real errors are labelled by their code.
     fn labels(&self, code: Code, command: &Command, call: &Call) -> Vec<&str> {
         if let Some(labels) = &self.labels {
             return labels.iter().map(String::as_str).collect();
@@ -148,6 +147,8 @@ impl Fault {
             vec![TRANSIENT]
         } else if is_retryable && call.options.transaction_number.is_some() {
             vec![RETRYABLE_WRITE]
+        } else if self.fails_in_cursor {
+            reply::labels(&Error::new(code, "").into(), call.connection.is_watching.get()).to_vec()
         } else {
             Vec::new()
         }

@@ -13,11 +13,18 @@ const RETRYABLE: &str = "RetryableError";
 pub(crate) const TRANSIENT: &str = "TransientTransactionError";
 pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
 const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
+/// The codes of a failover or a network fault, to which MongoDB adds a label.
+pub(crate) const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
+/// The others after which it lets a change stream resume.
+const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 
 /// Drivers act on labels, not codes, so each is a promise that only the router's core can make.
-pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
+pub(crate) fn labels(error: &waybill_router::Error, is_watching: bool) -> &'static [&'static str] {
     let is_overloaded = error.cause.code == Code::IngressRequestRateLimitExceeded;
+    let may_pass = RETRYABLE_CODES.iter().chain(&RESUMABLE_CODES).any(|code| *code == error.cause.code.0);
     match error.advice {
+        // Resuming from a token is always safe.
+        Advice::None if is_watching && may_pass => &["ResumableChangeStreamError"],
         Advice::None if matches!(error.cause.code, Code::ChangeStreamHistoryLost | Code::ChangeStreamFatalError) => {
             &["NonResumableChangeStreamError"]
         }

@@ -1,6 +1,7 @@
 //! Queries, and the cursors that they leave.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, doc};
 use waybill_catalog::{Action, LOCAL_DATABASE};
@@ -214,6 +215,10 @@ pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> 
     }
     operation.is_exhaust = call.may_stream && !call.options.in_transaction;
     let batch = operation.get_more(&namespace, cursor, size).await?;
+    if batch.documents.is_empty() && call.connection.is_watching.get() {
+        // A stream waits out any group's trouble. If the trouble is this router's, its driver must resume on another.
+        call.worker().stay_in_touch(Duration::ZERO).await?;
+    }
     // After an empty batch the client asks again, or a tailable cursor would send them without pause.
     call.streams = operation.is_exhaust && batch.cursor.is_some() && !batch.documents.is_empty();
     reply::next_batch(call.reply, &namespace, &batch);
