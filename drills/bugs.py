@@ -43,7 +43,9 @@ class Bug:
         return [cls(name, {"open": True, "fixed": False}[state], frozenset(notes)) for state, name, *notes in filter(None, lines)]
 
     def run(self, port: int) -> tuple[Verdict, str]:
-        environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(REPOSITORY)}
+        programs = [str(REPOSITORY / "target" / name / "bin") for name in ("mongodb", "mongo-tools", "prometheus")]
+        environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(REPOSITORY), "MONGODB_BIN": programs[0]}
+        environment["PATH"] = os.pathsep.join([environment["PATH"], *programs])
         command = [sys.executable, SCRIPTS / f"{self.name}.py", WAYBILL]
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             try:
