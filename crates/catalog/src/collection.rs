@@ -10,6 +10,7 @@ use waybill_protocol::{
     Timestamp, TransactionId, decode, encode,
 };
 
+use crate::conversion::fold_trials;
 use crate::fields::{array_of, group_id, list, list_if_any, malformed, number, owned, shared};
 use crate::packing::{packed, unpacked};
 use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection, ViewHolders, ZoneRange};
@@ -185,7 +186,10 @@ impl CollectionEntry {
             namespace: self.namespace.clone(),
             shard_key: self.layout.shard_key.clone(),
             coming_shard_key: self.coming_shard_key.as_ref().map(|coming| coming.key.clone()),
-            indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
+            indexes: self
+                .indexes_and_trials()
+                .map(|index| Index { id: index.id, spec: index.enforced_spec() })
+                .collect(),
             global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),
             options: self.options.clone(),
             ownership: Ownership {
@@ -348,7 +352,8 @@ impl CollectionEntry {
     }
 
     pub fn check_size(&self) -> Result<()> {
-        let indexes = self.indexes.iter().map(|index| index.spec.len()).sum();
+        // A conversion that has begun must have room to end.
+        let indexes = self.indexes.iter().map(|index| index.enforced_spec().len()).sum();
         let zone_ranges = self.zone_ranges.iter().map(|range| range.min.len() + range.max.len() + range.zone.len());
         let bounds = self.layout.ranges.iter().map(|range| range.min.len()).chain(zone_ranges);
         let ranges = bounds.map(|bytes| RANGE_OVERHEAD_BYTES + bytes).sum();
@@ -415,7 +420,7 @@ impl CollectionEntry {
             "losses": i64::from(self.losses),
             "layout": self.layout.to_document(),
             "moves": self.moves.to_document(),
-            "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
+            "indexes": array_of(self.indexes_and_trials().map(|index| index.to_document())),
             "generations": array_of(self.generations.iter().map(Generation::to_document)),
             "lastIndex": i64::from(self.last_index.0),
             "options": packed(trusted(&self.options), 1),
@@ -504,7 +509,7 @@ impl CollectionEntry {
             moves: Moves::from_document(document.get_document("moves")?)?,
             zone_ranges: list_if_any(document, "zoneRanges", ZoneRange::from_value)?,
             is_balancing_off: field(document, "noBalance").is_some(),
-            indexes: list(document, "indexes", IndexEntry::from_value)?,
+            indexes: fold_trials(list(document, "indexes", IndexEntry::from_value)?)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
             view_holders: document.get_document("sponsors").ok().map(view_holders).transpose()?,

@@ -27,6 +27,8 @@ pub struct IndexEntry {
     /// The first index of the build that added it.
     pub build: IndexId,
     pub withdrawal: Option<Withdrawal>,
+    /// While it is being made unique: the id of its trial. See `conversion`.
+    pub conversion: Option<IndexId>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,11 @@ enum Support {
 }
 
 impl IndexEntry {
+    /// One that is built.
+    pub(crate) fn new(id: IndexId, spec: Document) -> Self {
+        Self { id, spec, building: false, build: id, withdrawal: None, conversion: None }
+    }
+
     /// It costs little, since a filter is compiled only if it is used.
     pub fn parsed(&self) -> Result<IndexSpec> {
         IndexSpec::stored(&self.spec, &FilterCache::default())
@@ -68,6 +75,7 @@ impl IndexEntry {
             building: document.get_bool("building").ok()?,
             build: IndexId(number(document, "build").ok()?),
             withdrawal: document.get_document("withdrawal").ok().and_then(Withdrawal::from_document),
+            conversion: None,
         })
     }
 }
@@ -125,13 +133,7 @@ impl CollectionEntry {
             check_room(&present)?;
             let id = IndexId(next.last_index.0 + 1);
             next.last_index = id;
-            next.indexes.push(IndexEntry {
-                id,
-                spec: shared(&spec.to_document()),
-                building: true,
-                build,
-                withdrawal: None,
-            });
+            next.indexes.push(IndexEntry { building: true, build, ..IndexEntry::new(id, shared(&spec.to_document())) });
             present.push((id, spec.clone()));
             ids.push(id);
         }
@@ -190,18 +192,25 @@ impl CollectionEntry {
     }
 
     pub fn building(&self) -> Vec<IndexId> {
-        self.indexes.iter().filter(|index| index.building).map(|index| index.id).collect()
+        self.builds().concat()
     }
 
-    /// The indexes of each build that has not ended.
+    /// The indexes of each build that has not ended. A conversion counts as the build of its trial.
     pub fn builds(&self) -> Vec<Vec<IndexId>> {
+        let trials = self.indexes.iter().filter_map(|index| Some(vec![index.conversion?]));
         let builds = self.indexes.chunk_by(|a, b| a.build == b.build).filter(|build| build[0].building);
-        builds.map(|build| build.iter().map(|index| index.id).collect()).collect()
+        trials.chain(builds.map(|build| build.iter().map(|index| index.id).collect())).collect()
     }
 
     pub fn finish_indexes(&self, built: &[IndexId]) -> Self {
-        let mut next = self.revised();
-        next.indexes.iter_mut().for_each(|index| index.building &= !built.contains(&index.id));
+        let is_proven = |index: &IndexEntry| index.conversion.is_some_and(|trial| built.contains(&trial));
+        let mut next = if self.indexes.iter().any(is_proven) { self.with_new_rules() } else { self.revised() };
+        for index in &mut next.indexes {
+            index.building &= !built.contains(&index.id);
+            if is_proven(index) {
+                index.finish_conversion();
+            }
+        }
         next
     }
 
@@ -213,21 +222,11 @@ impl CollectionEntry {
         }
     }
 
-    /// The two indexes have each other's names.
-    pub fn with_names_swapped(&self, pair: [&IndexEntry; 2]) -> Result<Self> {
-        let mut next = self.with_new_rules();
-        for index in &mut next.indexes {
-            if let Some(place) = pair.iter().position(|it| it.id == index.id) {
-                index.spec = shared(&index.parsed()?.renamed(pair[1 - place].parsed()?.name()).to_document());
-            }
-        }
-        Ok(next)
-    }
-
     /// Their generations must be retiring, and their index shards must know it.
     pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
         let mut next = self.with_new_rules();
         next.indexes.retain(|index| !ids.contains(&index.id));
+        next.indexes.iter_mut().for_each(|index| _ = index.conversion.take_if(|trial| ids.contains(trial)));
         next.generations.retain(|generation| !ids.contains(&generation.definition.index));
         next
     }
@@ -238,6 +237,7 @@ impl CollectionEntry {
         if ids.contains(&IndexId::PRIMARY) {
             return Err(Error::new(Code::InvalidOptions, "cannot drop _id index"));
         }
+        ids.extend(self.spares_of(&ids)?);
         for build in self.builds() {
             if build.iter().any(|index| ids.contains(index)) {
                 ids.extend(build);
@@ -246,7 +246,13 @@ impl CollectionEntry {
         Ok(ids)
     }
 
-    pub fn find_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
+    /// The one that `collMod` means, unless that is the index on `_id`.
+    pub fn find_index(&self, choice: &IndexChoice) -> Result<Option<&IndexEntry>> {
+        let ids = self.find_indexes(choice)?;
+        Ok(self.indexes.iter().find(|index| ids.first() == Some(&index.id)))
+    }
+
+    fn find_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
         let specs = self.specs()?;
         Ok(match choice {
             IndexChoice::All => {
@@ -265,7 +271,9 @@ impl CollectionEntry {
             IndexChoice::Key(key) => {
                 let key = KeyPattern::of_index(trusted(key))?;
                 let keyed = specs.iter().filter(|(_, spec)| same_pattern(spec.pattern(), &key));
-                let ids: Vec<_> = keyed.map(|(id, _)| *id).collect();
+                let mut ids: Vec<_> = keyed.map(|(id, _)| *id).collect();
+                let spares = self.spares_of(&ids)?;
+                ids.retain(|id| !spares.contains(id));
                 match ids.len() {
                     0 => return Err(Error::new(Code::IndexNotFound, "can't find an index with that key")),
                     1 => ids,
@@ -334,11 +342,11 @@ impl CollectionEntry {
         find_equivalent(&spec, &specs, &WorkMeter::start())?;
         check_room(&specs)?;
         let id = IndexId(self.last_index.0 + 1);
-        Ok(Some(IndexEntry { id, spec: shared(&spec.to_document()), building: false, build: id, withdrawal: None }))
+        Ok(Some(IndexEntry::new(id, shared(&spec.to_document()))))
     }
 
     /// The index on `_id` first.
-    fn specs(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
+    pub(crate) fn specs(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
         let others = self.secondary_indexes().iter().map(|index| Ok((index.id, index.parsed()?)));
         std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
     }
@@ -362,6 +370,11 @@ fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)], meter: &W
             }
             (true, true) if spec.is_hidden() != other.is_hidden() => {
                 let message = format!("The index {} already exists: change its 'hidden' with collMod", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
+            (true, true) if spec.refuses_duplicates() && !other.refuses_duplicates() => {
+                let message =
+                    format!("The index {} already exists: set its 'prepareUnique' with collMod", other.name());
                 return Err(Error::new(Code::IndexOptionsConflict, message));
             }
             (true, true) if spec.lifetime() == other.lifetime() => return Ok(Some(*id)),

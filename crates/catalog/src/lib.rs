@@ -10,6 +10,7 @@ mod binding;
 mod buckets;
 mod claim_replicas;
 mod collection;
+mod conversion;
 mod fields;
 mod forgotten;
 mod global;

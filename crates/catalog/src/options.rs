@@ -52,7 +52,7 @@ impl CollectionEntry {
     /// A collection that has not been stored has nothing to build an index from.
     fn begin_with(&mut self, spec: &IndexSpec) {
         let (id, spec) = (IndexId(self.last_index.0 + 1), shared(&spec.to_document()));
-        self.indexes.push(IndexEntry { id, spec, building: false, build: id, withdrawal: None });
+        self.indexes.push(IndexEntry::new(id, spec));
         self.last_index = id;
     }
 
@@ -117,7 +117,7 @@ impl CollectionEntry {
         next.modifications = self.modifications.wrapping_add(1);
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
-        let id = self.find_indexes(choice)?.first().copied().unwrap_or(IndexId::PRIMARY);
+        let id = self.find_index(choice)?.map_or(IndexId::PRIMARY, |index| index.id);
         let Some(index) = next.indexes.iter_mut().find(|index| index.id == id) else {
             return Err(Error::new(Code::BadValue, "the _id index cannot be hidden, and cannot expire documents"));
         };

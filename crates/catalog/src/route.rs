@@ -100,7 +100,8 @@ impl Route {
     /// Absent while the collection is being sharded.
     pub fn constraints(&self) -> Option<&Constraints> {
         let parse = || {
-            let indexes = self.entry.indexes.iter().map(|index| IndexSpec::stored(&index.spec, &self.filters).ok());
+            let indexes =
+                self.entry.indexes.iter().map(|index| IndexSpec::stored(&index.enforced_spec(), &self.filters).ok());
             let validator = Validator::stored(&self.entry.options, &self.filters).ok()?;
             let has_cheap_indexes = self.entry.has_cheap_indexes();
             Some(Constraints { indexes: indexes.collect::<Option<_>>()?, has_cheap_indexes, validator })

@@ -18,6 +18,8 @@ use super::{
 };
 use crate::{Collation, KeptFilter, Result, filter::Condition, text::TextFields, work};
 
+const SPARE_SUFFIX: &str = ".conversion";
+
 #[derive(Clone, Debug)]
 pub struct IndexSpec {
     name: String,
@@ -61,18 +63,26 @@ impl IndexSpec {
         !self.collation().is_simple() && self.name == Self::primary().name
     }
 
-    pub fn renamed(&self, name: &str) -> Self {
-        Self { name: name.to_owned(), ..self.clone() }
+    pub fn made_unique(&self) -> Self {
+        Self { unique: true, ..self.clone() }
     }
 
-    /// The unique copy that `collMod` builds beside it.
-    pub fn spare(&self) -> Self {
-        Self { unique: true, ..self.renamed(&format!("{}.conversion", self.name)) }
+    /// An index that can be built only if this one has no duplicates, and that does nothing else.
+    pub fn trial(&self) -> Self {
+        let name = format!("{}{SPARE_SUFFIX}", self.name);
+        Self { name, hidden: true, global: Some(false), expire_after_seconds: None, ..self.made_unique() }
     }
 
-    /// Before the two have changed names, or after.
+    /// Release 0.3.0 made an index unique by building a copy, which then changed names with it. The *spare* is whichever
+    /// has the copy's name.
     pub fn is_spare_of(&self, other: &Self) -> bool {
-        Self { unique: true, ..self.clone() } == other.spare()
+        self.name.strip_suffix(SPARE_SUFFIX) == Some(&other.name) && self.made_unique() == other.trial()
+    }
+
+    /// Whether it looks like a spare even without its original, which may have been dropped, or be another collection's.
+    pub fn is_stray_spare(&self) -> bool {
+        let original = self.name.strip_suffix(SPARE_SUFFIX);
+        original.is_some_and(|name| self.unique || name == options::default_name(self.pattern.as_document()))
     }
 
     /// As it would be made in a collection with this default.

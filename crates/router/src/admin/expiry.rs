@@ -151,14 +151,13 @@ impl Admin {
         let Some(route) = route else { return Ok(()) };
         self.resume_index_builds(route.entry());
         let is_costly = !route.entry().has_cheap_indexes();
-        for index in route.entry().indexes.iter().filter(|index| !index.building) {
-            let spec = index.parsed()?;
+        for (index, spec) in route.entry().expiring_indexes()? {
             let Some(overdue) = overdue(&spec, now)? else { continue };
             let expired = match spec.partial_filter() {
                 Some(partial) => spec.collation().attach(&rawdoc! { "$and": [overdue.clone(), partial.to_owned()] }),
                 None => overdue.clone(),
             };
-            let hint = Some(Expiry { index: index.id, is_costly }.to_hint());
+            let hint = Some(Expiry { index, is_costly }.to_hint());
             let [search, test] =
                 [overdue, expired].map(|it| Query { filter: shared(it), sort: None, hint: hint.clone() });
             Fault::unless_moved(self.delete_gently(&route, search, test).await)?;

@@ -58,7 +58,10 @@ impl Operation {
     pub async fn modify_collection(&mut self, namespace: &str, change: Modification) -> Result<Option<Document>> {
         self.change(namespace, async move |worker, namespace| {
             loop {
-                let route = worker.load_existing(namespace).await?;
+                let route = match &change.index {
+                    Some((choice, _)) => worker.load_to_change_index(namespace, choice).await?,
+                    None => worker.load_existing(namespace).await?,
+                };
                 let (next, index_before) = route.entry().modify(&change)?;
                 let _admitted = worker.admit_growth(route.entry(), &next).await?;
                 if worker.store_entry(&next).await? {

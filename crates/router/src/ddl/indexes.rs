@@ -1,7 +1,9 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
+use std::sync::Arc;
+
 use bson::{RawArrayBuf, rawdoc};
-use waybill_catalog::{CollectionEntry, IndexChoice};
+use waybill_catalog::{CollectionEntry, IndexChoice, Route};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, request};
 
@@ -44,11 +46,7 @@ impl Operation {
                     Err(refusal) => return worker.tell_rules(route.entry()).await.and(Err(refusal)),
                     Ok(chosen) => chosen,
                 };
-                let next = route.entry().without_indexes(&chosen);
-                if let Some(retiring) = route.entry().retire_generations_of(&chosen) {
-                    worker.store_entry(&retiring).await?;
-                } else if (Builder { worker, namespace }).remove_retiring(route.entry(), &next).await? {
-                    worker.tell_rules(&next).await.map_err(unfinished)?;
+                if worker.remove_indexes(route.entry(), &chosen).await? {
                     return Ok(route.entry().secondary_indexes().len() + 1);
                 }
             }
@@ -58,6 +56,40 @@ impl Operation {
 }
 
 impl Ddl {
+    /// False if the entry must be loaded again first.
+    pub(super) async fn remove_indexes(&self, entry: &CollectionEntry, ids: &[IndexId]) -> Result<bool, Cause> {
+        if let Some(retiring) = entry.retire_generations_of(ids) {
+            return self.store_entry(&retiring).await.map(|_| false);
+        }
+        let next = entry.without_indexes(ids);
+        let is_stored = Builder { worker: self, namespace: &entry.namespace }.remove_retiring(entry, &next).await?;
+        if is_stored {
+            self.tell_rules(&next).await.map_err(unfinished)?;
+        }
+        Ok(is_stored)
+    }
+
+    /// As `load_existing`, once what was begun earlier has ended: a build of this index, which could fail after the change had
+    /// been acknowledged, and a sharding, which the change could rule out after that had made its own index.
+    pub(super) async fn load_to_change_index(
+        &self,
+        namespace: &str,
+        choice: &IndexChoice,
+    ) -> Result<Arc<Route>, Cause> {
+        loop {
+            let route = self.load_existing(namespace).await?;
+            let entry = route.entry();
+            let id = entry.find_index(choice)?.map_or(IndexId::PRIMARY, |index| index.id);
+            if let Some(coming) = &entry.coming_shard_key {
+                Box::pin(self.resume_sharding(entry, coming)).await?;
+            } else if let Some(build) = entry.builds().iter().find(|build| build.contains(&id)) {
+                self.finish_build(entry, build).await?.ok();
+            } else {
+                return Ok(route);
+            }
+        }
+    }
+
     fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
         let chosen = entry.choose_indexes(which)?;
         // A restore replaces the index that sharding has made by the backup's own.
@@ -90,7 +122,7 @@ impl Ddl {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
             created_collection |= created;
             if let Some(coming) = &route.entry().coming_shard_key
-                && specs.iter().any(IndexSpec::is_unique)
+                && specs.iter().any(IndexSpec::refuses_duplicates)
             {
                 Box::pin(self.resume_sharding(route.entry(), coming)).await?;
             } else if !has_given_way
@@ -131,19 +163,24 @@ impl Ddl {
             return Ok(None);
         }
         let build = next.builds().pop().unwrap_or_default();
-        let outcome = self.finish_build(&next, &build).await.map_err(unfinished)?;
+        self.see_build_through(&next, &build).await.map(|()| Some(build.len()))
+    }
+
+    /// The answer for a command whose build this entry has begun.
+    pub(super) async fn see_build_through(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<(), Cause> {
+        let outcome = self.finish_build(entry, build).await.map_err(unfinished)?;
         let is_aborted = outcome.as_ref().is_err_and(|cause| cause.code == Code::IndexBuildAborted);
-        if is_aborted && self.may_have_heir(&next, &build).await.map_err(unfinished)? {
+        if is_aborted && self.may_have_heir(entry, build).await.map_err(unfinished)? {
             let message = "its collection has been replaced, perhaps by one that has inherited its indexes";
             return Err(unfinished(Cause::new(Code::IndexBuildAborted, message)));
         }
-        outcome.map(|()| Some(build.len()))
+        outcome
     }
 
     /// Whether `$out` has replaced the collection, under whatever name, by one that has the whole build. Another router
     /// may have finished it first. An index is known by its name, since `collMod` may have changed the rest.
     async fn may_have_heir(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<bool, Cause> {
-        let specs: Vec<_> = build.iter().filter_map(|&id| entry.spec_of(id)).collect();
+        let specs: Vec<_> = build.iter().filter_map(|&id| entry.spec_of(entry.subject_of(id))).collect();
         let names: RawArrayBuf = specs.iter().filter_map(|spec| trusted(spec).get_str("name").ok()).collect();
         let heirs = rawdoc! {
             "ancestor": i64::from(entry.ancestor.0),
@@ -181,6 +218,11 @@ impl Ddl {
             }
             // Until a group hears of the removal, it goes on enforcing a unique index.
             self.tell_rules(&now).await?;
+            if let Some(subject) = now.indexes.iter().find(|index| index.id == entry.subject_of(build[0]))
+                && subject.parsed()?.is_unique()
+            {
+                return Ok(Ok(()));
+            }
             break;
         }
         let message = "the index build was aborted: it failed, or the index or its collection was dropped";

@@ -1,53 +1,58 @@
-//! `collMod` to unique. A unique copy of the index is built, the two change names in one step, and the old one is dropped.
-//!
-//! If the router dies, the most that is left is a spare index, which running the command again removes.
+//! `collMod` to unique. The catalog crate's `conversion` explains it. Once begun it is a build like any other, which goes by its
+//! collection's id, and which any router finishes.
 
-use waybill_catalog::{IndexChoice, IndexEntry};
-use waybill_document::{Code, IndexSpec, trusted};
+use waybill_catalog::{CollectionEntry, IndexChoice, IndexEntry};
+use waybill_document::Code;
 
 use super::Ddl;
 use crate::error::{Cause, Result};
 use crate::operation::Operation;
-use crate::read::shared;
 
 impl Operation {
     /// Whether it was not unique already.
     pub async fn make_index_unique(&mut self, namespace: &str, choice: IndexChoice) -> Result<bool> {
-        let convert = async move |worker: &Ddl, namespace: &str| worker.swap_in_unique(namespace, choice).await;
-        let Some(spare) = self.change(namespace, convert).await? else { return Ok(false) };
-        self.drop_indexes(namespace, IndexChoice::Names(vec![spare])).await.map(|_| true)
+        self.change(namespace, async move |worker, namespace| {
+            worker.make_unique(namespace, &choice).await.map_err(|cause| match cause.code {
+                Code::DuplicateKey => {
+                    Cause::new(Code(359), format!("Cannot convert the index to unique: {}", cause.message))
+                }
+                _ => cause,
+            })
+        })
+        .await
     }
 }
 
 impl Ddl {
-    /// Gives the name of the index that is left to drop.
-    async fn swap_in_unique(&self, namespace: &str, choice: IndexChoice) -> Result<Option<String>, Cause> {
-        let name_of = |index: &IndexEntry| trusted(&index.spec).get_str("name").unwrap_or_default().to_owned();
+    async fn make_unique(&self, namespace: &str, choice: &IndexChoice) -> Result<bool, Cause> {
+        let mut has_given_way = false;
         loop {
-            let route = self.load_existing(namespace).await?;
+            let route = self.load_to_change_index(namespace, choice).await?;
             let entry = route.entry();
-            let specs: Vec<_> = entry.indexes.iter().filter_map(|it| Some((it.id, it.parsed().ok()?))).collect();
-            let spares = specs.iter().filter(|(_, spec)| specs.iter().any(|(_, other)| spec.is_spare_of(other)));
-            let ids = entry.without_indexes(&Vec::from_iter(spares.map(|(id, _)| *id))).find_indexes(&choice)?;
-            let index = entry.indexes.iter().find(|index| ids.contains(&index.id));
+            let index = entry.find_index(choice)?;
             let index = index.ok_or_else(|| Cause::new(Code::BadValue, "the _id index takes no options"))?;
-            let spec = index.parsed()?;
-            let is_spare = |it: &&IndexEntry| it.parsed().is_ok_and(|it| it.is_spare_of(&spec));
-            match entry.indexes.iter().find(is_spare) {
-                spare if spec.is_unique() => return Ok(spare.map(name_of)),
-                Some(spare) if !spare.building && spare.parsed()?.is_unique() => {
-                    self.store_entry(&entry.with_names_swapped([index, spare])?).await?;
-                }
-                _ => {
-                    let wanted = shared(IndexSpec::to_make_again(&spec.spare().to_document(), trusted(&entry.options)));
-                    self.create_indexes(namespace, &[wanted]).await.map_err(|cause| match cause.code {
-                        Code::DuplicateKey => {
-                            Cause::new(Code(359), format!("Cannot convert the index to unique: {}", cause.message))
-                        }
-                        _ => cause,
-                    })?;
-                }
+            if let Some(trial) = index.conversion {
+                return self.see_build_through(entry, &[trial]).await.map(|()| true);
+            } else if self.drop_spares(entry, index).await? {
+                continue;
+            } else if index.parsed()?.is_unique() {
+                return self.tell_rules(entry).await.map(|()| false);
+            }
+            let next = entry.begin_conversion(index)?;
+            if !entry.moves.running.is_empty() && !std::mem::replace(&mut has_given_way, true) {
+                Box::pin(self.give_way_to_moves(entry)).await?;
+            } else if self.store_entry(&next).await? {
+                return self.see_build_through(&next, &[next.last_index]).await.map(|()| true);
             }
         }
+    }
+
+    /// Takes a step towards that, and says whether the index had any.
+    async fn drop_spares(&self, entry: &CollectionEntry, index: &IndexEntry) -> Result<bool, Cause> {
+        let spares = entry.spares_of(&[index.id])?;
+        if !spares.is_empty() {
+            self.remove_indexes(entry, &spares).await?;
+        }
+        Ok(!spares.is_empty())
     }
 }

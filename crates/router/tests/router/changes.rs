@@ -472,6 +472,122 @@ fn a_dropped_index_is_not_enforced_wherever_its_router_dies() {
     });
 }
 
+// Making an index unique.
+
+type Meddling = fn(&mut Cluster) -> Result<(), Code>;
+
+fn by_name(name: &str) -> IndexChoice {
+    IndexChoice::Names(vec![name.into()])
+}
+
+fn with_lifetime() -> Cluster {
+    let mut cluster = with_a();
+    on(&mut cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await).unwrap();
+    cluster
+}
+
+async fn convert(operation: &mut Operation) -> Result<bool> {
+    operation.make_index_unique(A, by_name("at")).await
+}
+
+fn change_index(cluster: &mut Cluster, name: &str, changes: RawDocumentBuf) -> Result<(), Code> {
+    let change = Modification { options: bytes(rawdoc! {}), index: Some((by_name(name), bytes(changes))) };
+    on(cluster, 2, async |it| it.modify_collection(A, change).await).map(drop)
+}
+
+/// Whether a document with an old date outlives a pass of expiry.
+fn keeps_old_dates(cluster: &mut Cluster) -> bool {
+    put(cluster, 2, A, rawdoc! { "_id": 9, "at": bson::DateTime::from_millis(0) }).unwrap();
+    cluster.pass(6000);
+    contents(cluster)[A].contains(&9)
+}
+
+#[test]
+fn a_lifetime_that_is_set_during_a_conversion_holds() {
+    let lengthen =
+        |cluster: &mut Cluster| change_index(cluster, "at", rawdoc! { "expireAfterSeconds": i32::MAX }).unwrap();
+    pause_at_every_step(with_lifetime, convert, lengthen, |cluster, outcome, ()| {
+        assert!(outcome == Ok(true) && keeps_old_dates(cluster));
+        assert_eq!(put(cluster, 2, A, rawdoc! { "_id": 2 }), Err(Code::DuplicateKey));
+    });
+    die_at_every_step(with_lifetime, convert, |cluster| {
+        lengthen(cluster);
+        assert!(keeps_old_dates(cluster));
+        let listed = listing(cluster).remove(0);
+        assert_eq!(index_names(&listed), ["_id_", "at"]);
+        let is_unique = trusted(&listed.indexes[1]).get_bool("unique").is_ok();
+        assert_eq!(put(cluster, 2, A, rawdoc! { "_id": 2 }).is_err(), is_unique);
+    });
+}
+
+#[test]
+fn a_conversion_leaves_nothing_once_its_index_or_its_collection_has_gone() {
+    let changes: [fn(&mut Cluster); 2] = [
+        |cluster| on(cluster, 1, async |it| it.drop_indexes(A, by_name("at")).await).map(drop).unwrap(),
+        |cluster| {
+            put(cluster, 1, B, rawdoc! { "_id": 1 }).unwrap();
+            on(cluster, 1, async |it| it.rename_collection(B, A, true).await).unwrap();
+        },
+    ];
+    for change in changes {
+        pause_at_every_step(with_lifetime, convert, change, |cluster, _, ()| {
+            assert!(keeps_old_dates(cluster));
+            assert_eq!(index_names(&listing(cluster)[0]), ["_id_"]);
+            put(cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_conversion_that_meets_a_duplicate_changes_nothing_wherever_its_router_dies() {
+    let set_up = || {
+        let mut cluster = with_lifetime();
+        put(&mut cluster, 1, A, rawdoc! { "_id": 2 }).unwrap();
+        cluster
+    };
+    assert_eq!(on(&mut set_up(), 0, convert), Err(Code(359)));
+    let before = listing(&mut set_up()).remove(0).indexes;
+    die_at_every_step(set_up, convert, |cluster| {
+        cluster.pass(6000);
+        assert_eq!(listing(cluster)[0].indexes, before);
+        put(cluster, 2, A, rawdoc! { "_id": 3 }).unwrap();
+    });
+}
+
+#[test]
+fn no_change_is_acknowledged_to_an_index_whose_build_fails() {
+    let set_up = || {
+        let mut cluster = with_a();
+        put(&mut cluster, 1, A, rawdoc! { "_id": 2, "port": 1 }).unwrap();
+        cluster
+    };
+    let changes: [Meddling; 2] = [
+        |cluster| on(cluster, 1, async |it| it.make_index_unique(A, by_name("port")).await).map(drop),
+        |cluster| change_index(cluster, "port", rawdoc! { "hidden": true }),
+    ];
+    for change in changes {
+        let create = async |it: &mut Operation| it.create_indexes(A, vec![unique_port()]).await;
+        pause_at_every_step(set_up, create, change, |_, _, answer| assert_eq!(answer, Err(Code::IndexNotFound)));
+    }
+}
+
+#[test]
+fn a_sharding_that_prepare_unique_rules_out_leaves_no_index() {
+    let changes: [Meddling; 2] = [
+        |cluster| change_index(cluster, "at", rawdoc! { "prepareUnique": true }),
+        |cluster| {
+            let spec = bytes(rawdoc! { "key": { "dock": 1 }, "prepareUnique": true });
+            on(cluster, 1, async |it| it.create_indexes(A, vec![spec]).await).map(drop)
+        },
+    ];
+    for change in changes {
+        pause_at_every_step(with_lifetime, shard_a_uniquely, change, |cluster, outcome, answer| {
+            assert_ne!(outcome.is_ok(), answer.is_ok());
+            assert_eq!(index_names(&listing(cluster)[0]).contains(&"port_1"), outcome.is_ok());
+        });
+    }
+}
+
 // `$out`.
 
 async fn out_to_b(operation: &mut Operation) -> Result<()> {

@@ -63,6 +63,8 @@ pub(crate) struct Index {
     pub(crate) state: IndexState,
     /// As in `Candidate`.
     pub(crate) contents: Option<Arc<Contents>>,
+    /// `collMod` may have made it unique, so a snapshot from before this may have duplicates. It is not stored.
+    pub(crate) unique_since: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +109,8 @@ impl CollectionState {
         let parse = |key: &Option<Bytes>| key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose();
         let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
-            Ok(Index { id: index.id, spec: IndexSpec::stored(&index.spec, filters)?.into(), state, contents: None })
+            let spec = IndexSpec::stored(&index.spec, filters)?.into();
+            Ok(Index { id: index.id, spec, state, contents: None, unique_since: Timestamp::MAX })
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
@@ -240,11 +243,17 @@ impl Definitions {
 }
 
 impl Collections {
-    pub(crate) fn load(store: &dyn Store, group: GroupId, mut definitions: Definitions) -> Result<Self, StoreError> {
+    pub(crate) fn load(
+        store: &dyn Store,
+        group: GroupId,
+        clock: Timestamp,
+        mut definitions: Definitions,
+    ) -> Result<Self, StoreError> {
         while !definitions.are_complete() {
             definitions.read_more(store)?;
         }
-        let Definitions { by_id, filters, .. } = definitions;
+        let Definitions { mut by_id, filters, .. } = definitions;
+        by_id.values_mut().flat_map(|it| &mut Arc::make_mut(it).indexes).for_each(|index| index.unique_since = clock);
         Ok(Self {
             group,
             by_id: by_id.into(),

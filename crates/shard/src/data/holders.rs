@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use waybill_document::{KeyRange, Plan, trusted};
-use waybill_protocol::{CollectionId, Document, Rule};
+use waybill_protocol::{CollectionId, Document, Rule, Timestamp};
 
 use crate::base::keys::{DocumentKey, EntryKey};
 use crate::data::collections::Index;
@@ -18,7 +18,7 @@ const KEY_BYTES_MAX: usize = 256;
 /// Checking a larger document could cost more than it saves.
 const DOCUMENT_BYTES_MAX: usize = 16 << 10;
 
-/// A key that at most one document has at any time.
+/// A key that at most one document has, at any time that it `is_unique_at`.
 #[derive(Clone, Copy)]
 pub(crate) struct UniqueKey<'a> {
     collection: CollectionId,
@@ -38,6 +38,10 @@ impl<'a> UniqueKey<'a> {
             index,
             key: &range.start,
         })
+    }
+
+    pub(crate) fn is_unique_at(&self, time: Timestamp) -> bool {
+        time >= self.index.unique_since
     }
 
     pub(crate) fn is_held_by(&self, body: &Document) -> bool {

@@ -97,7 +97,7 @@ pub(crate) struct Data {
 impl Data {
     pub(crate) fn load(env: &Env, log: &Log, store: &dyn Store, definitions: Definitions) -> Result<Self, StoreError> {
         let (collections, cache_bytes) =
-            (Collections::load(store, env.group(), definitions)?, env.config().cache_bytes);
+            (Collections::load(store, env.group(), log.clock(), definitions)?, env.config().cache_bytes);
         let unswept = collections.all_live().filter(|held| !held.orphan_ranges.sweeps.is_empty());
         Ok(Self {
             documents: Documents::new(cache_bytes / 32 * 25).into(),

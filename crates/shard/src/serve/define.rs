@@ -106,6 +106,7 @@ fn install(
         // Each change under the old name must be earlier than the rename.
         txns.await_whole_commits(env, id, Timestamp::MAX)?;
     }
+    data.collections().live(id).map_or(Ok(()), |held| txns.await_unchecked_keys(env, held))?;
     Ok(placement)
 }
 
@@ -286,7 +287,15 @@ pub(super) fn redefine(
     for index in &mut state.indexes {
         index.contents =
             held_index(index.id).map_or_else(|| index.spec.no_contents().map(Into::into), |it| it.contents.clone());
+        index.unique_since = match held_index(index.id) {
+            Some(held) if held.spec.is_unique() => held.unique_since,
+            Some(_) => log.clock(),
+            None => Timestamp::ZERO,
+        };
     }
+    let is_stricter = state.indexes.iter().any(|index| {
+        index.spec.refuses_duplicates() && held_index(index.id).is_some_and(|held| !held.spec.refuses_duplicates())
+    });
     migrations.end_migrations(log, &state);
     data.settle_orphan_ranges(env, log, &state);
     state.orphan_ranges = data.collections().known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
@@ -296,7 +305,7 @@ pub(super) fn redefine(
             || held.definition.options != state.definition.options
             || held.required_key().map(KeyPattern::as_document) != state.required_key().map(KeyPattern::as_document)
     });
-    if state.definition.dropped || gains_index && !is_being_made || is_altered {
+    if state.definition.dropped || gains_index && !is_being_made || is_altered || is_stricter {
         // Their edits were planned against the old name, validator, shard key and indexes.
         for attempt in txns.open().writing_to(id) {
             txns.abort_open(env, log, waiters, attempt, AbortReason::CollectionAltered);

@@ -363,9 +363,14 @@ pub(super) fn checked_edit_as(
         if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
             return Err(conflict());
         }
-        // `_id`s that only a collation makes equal may have been in two groups, as twins may.
-        let refuses =
-            |index: &&Index| holder.document.is_some() && (origin != Origin::Restored || index.spec.is_unique());
+        // A restore may bring duplicates that were there before. In a transaction, such a document has only changed its shard key.
+        // But `_id`s that only a collation makes equal may have been in two groups, as twins may.
+        let is_excused = |index: &Index| {
+            origin == Origin::Restored
+                && !index.spec.is_unique()
+                && (context.attempt.is_none() || index.spec.is_collated_id())
+        };
+        let refuses = |index: &&Index| holder.document.is_some() && !is_excused(index);
         if let Some(index) = context.collection.index(entry.index()).filter(refuses) {
             return Err(index
                 .spec

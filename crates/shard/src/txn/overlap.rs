@@ -9,6 +9,7 @@ use waybill_protocol::{CollectionId, Document, Rule, Timestamp};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
+use crate::data::collections::CollectionState;
 use crate::data::search::{Search, is_within};
 use crate::env::Env;
 use crate::env::budget::KEYS_PER_ROW;
@@ -71,6 +72,21 @@ impl Transactions {
     /// See `Search::sole_document`.
     pub(crate) fn sole_document(&self, data: &Data, search: &Search) -> Option<DocumentKey> {
         data.sole_document(search, |holder| self.prepared.is_written_early(holder, &self.locks))
+    }
+
+    /// Returns once no prepared write has a key that it took before its index began to refuse duplicates. Such a key has no
+    /// lock, so nothing keeps another write from taking it too.
+    pub(crate) fn await_unchecked_keys(&self, env: &mut Env, collection: &CollectionState) -> Result<(), Wait> {
+        let strict = collection.indexes.iter().filter(|it| it.spec.refuses_duplicates() && !it.spec.is_unique());
+        for index in strict {
+            for (edit, _) in self.prepared.edits_in(collection.id()) {
+                env.charge(edit.stored.entries.len() / KEYS_PER_ROW);
+                if edit.stored.entries.iter().any(|it| it.gained && !it.unique && it.entry.index() == index.id) {
+                    return Err(Wait::Until(env.now().instant + LOOK_AGAIN));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns once the collection's tally has all of every transaction that may have been acknowledged by the time

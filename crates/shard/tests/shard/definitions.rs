@@ -174,3 +174,23 @@ fn a_primary_logs_only_a_version_that_it_is_marked_with() {
     primary.fail_over();
     assert!(matches!(primary.call(request::RaiseVersion(0)), Ok(Reply::Version(logged)) if logged == next));
 }
+
+#[test]
+fn prepare_unique_is_not_acknowledged_while_a_key_that_it_never_checked_may_commit() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let built = primary.add_index(rawdoc! { "key": { "a": 1 } });
+    primary.call(built).unwrap();
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, insert(rawdoc! { "_id": 1, "a": 1 }));
+    let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GroupId(0), GroupId(1)]) else {
+        panic!()
+    };
+    primary.collection.indexes[0].spec = bytes(rawdoc! { "key": { "a": 1 }, "prepareUnique": true });
+    primary.collection.version += 1;
+    let install = primary.send(Install::of(primary.collection.clone()));
+    primary.pass(50);
+    assert!(primary.answer(install).is_none());
+    primary.call(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
+    primary.await_answer(install).unwrap();
+    assert_eq!(code(primary.write(insert(rawdoc! { "_id": 2, "a": 1 }))), Some(Code::DuplicateKey));
+}

@@ -51,7 +51,7 @@ impl Run<'_, '_, '_> {
                 inputs.push(Input { number, leg, index, cursor, head: None, repeats: Default::default() });
             }
         }
-        let unique = self.search.unique_key();
+        let unique = self.search.unique_key().filter(|key| key.is_unique_at(time));
         if let Some((entry, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
             (self.searched.keys, self.searched.rows) = (self.searched.keys + 1, self.searched.rows + 1);
             if self.offer(entry.document(), version, |_| Ok(true))?.is_break() {
