@@ -140,3 +140,12 @@ def test_an_import_reports_what_a_cap_left_out_and_goes_on(cluster, db, tmp_path
     said = waybill("import", "--uri", cluster.uri, "--from", tmp_path, "--jobs", 1, succeeds=False)
     assert "its cap holds only the last 4 of its 6 documents" in said
     assert ids(db.log.find()) == ORDER[2:] and "n_1" in db.log.index_information() and ids(db.others.find()) == [1]
+
+
+def test_an_upsert_may_search_a_large_one(db):
+    log = db.create_collection("log", capped=True, size=1 << 24)
+    log.insert_many({"_id": number, "job": number} for number in range(10_000))
+    assert log.update_one({"job": "new"}, {"$set": {"_id": -1}}, upsert=True).upserted_id == -1
+    assert log.update_one({"job": "new"}, {"$set": {"state": "done"}}, upsert=True).modified_count == 1
+    assert log.find_one_and_update({"job": {"$lt": 9000}}, {"$set": {"n": 1}}, sort=[("job", -1)], upsert=True) == {"_id": 8999, "job": 8999}
+    assert ids(log.find(sort=[("$natural", -1)], limit=2)) == [-1, 9999]

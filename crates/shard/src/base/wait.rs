@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use bytes::Bytes;
-use waybill_protocol::{Attempt, Instant, Sample, StatementResult, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Document, Instant, Sample, StatementResult, Timestamp, TransactionId};
 use waybill_storage::Miss;
 
 use crate::base::keys::DocumentKey;
@@ -61,6 +61,9 @@ pub(crate) struct Progress {
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
     pub(crate) last_statement_logged: bool,
+    /// The last statement inserted into a capped collection, which may still be past its cap.
+    pub(crate) must_trim: bool,
+    pub(crate) sweep: Option<Box<Sweep>>,
     /// Of a request that lists sessions to adopt or to bar.
     pub(crate) sessions_done: usize,
     /// Of a migration's batch, counting its departures.
@@ -78,4 +81,12 @@ pub(crate) struct Surveyed {
     pub(crate) bytes: u64,
     pub(crate) cost: usize,
     pub(crate) resume: Option<Bytes>,
+}
+
+/// How far an upsert has searched a capped collection.
+#[derive(Clone, Default)]
+pub(crate) struct Sweep {
+    pub(crate) next_position: Option<i64>,
+    /// The first match so far: its key in the upsert's sort, and its `{_id}`.
+    pub(crate) first: Option<(Vec<u8>, Document)>,
 }

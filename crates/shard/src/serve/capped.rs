@@ -2,23 +2,59 @@
 //!
 //! Invariant: documents become visible in the order of their positions, which is what lets a cursor tail them. It holds because an insert
 //! is staged in the step that gives it its position, and so is never a part of a transaction.
+//!
+//! Invariant: a document is evicted only for an insert that is in the log, in the same entry or an earlier one. One step makes the room
+//! for nearly any. If it needs more, the rest is made afterwards, and before it is acknowledged.
 
 use std::ops::ControlFlow;
 
+use bson::oid::ObjectId;
 use bson::rawdoc;
-use waybill_document::{Cap, Code, Origin, trusted};
-use waybill_protocol::{Document, Query, Target, Timestamp};
+use waybill_document::{Cap, Code, Origin, WorkMeter, trusted};
+use waybill_protocol::{Change, Document, Query, StatementResult, Target, Timestamp};
 
+use super::read::id_of;
+use super::share::execute_alone;
 use super::statement::{checked_edit, ready_search};
 use crate::base::halt::{Result, fail};
-use crate::base::keys::DocumentKey;
+use crate::base::wait::{Progress, Sweep, Wait};
 use crate::data::Data;
 use crate::data::documents::Version;
 use crate::data::edit::Edit;
+use crate::data::observer::Observer;
+use crate::data::scan::Visit;
 use crate::env::Env;
+use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
+use crate::log::overlay::Secrecy;
 use crate::txn::Transactions;
-use crate::txn::context::Context;
+use crate::txn::context::{Context, Executed};
+
+/// The deletions of some of the oldest documents.
+pub(super) struct Room {
+    evictions: Vec<Edit>,
+    is_enough: bool,
+}
+
+impl Room {
+    /// Whether that was enough.
+    pub(super) fn make(self, env: &mut Env, log: &mut Log, data: &mut Data, observer: &mut impl Observer) -> bool {
+        for eviction in self.evictions {
+            let (eviction, time) = (eviction.finish(0), log.tick(env));
+            data.record_change(env, log, &eviction, time, None);
+            data.stage_edit(env, log, observer, eviction, time, Secrecy::UntilCommitted);
+        }
+        self.is_enough
+    }
+}
+
+/// Whether the statement has added a document. A restore's does not count, since it keeps a collection whole.
+pub(super) fn makes_room(change: &Change, result: &StatementResult) -> bool {
+    matches!(
+        (change, result),
+        (Change::Insert(_), StatementResult::Done { .. }) | (_, StatementResult::Done { upserted_id: Some(_), .. })
+    )
+}
 
 /// What to store in place of `before`.
 pub(super) fn positioned(
@@ -46,25 +82,115 @@ pub(super) fn positioned(
     Ok(Cap::with_position(trusted(after), Some(position)).into_bytes().into())
 }
 
-/// The deletion of the oldest document, if this edit would take the collection past its cap.
-pub(super) fn eviction(
+/// One step's worth of what must go for the collection to be within its cap, with any `new` document. The newest always stays.
+pub(super) fn plan_room(
     env: &mut Env,
     log: &mut Log,
     data: &mut Data,
     txns: &mut Transactions,
     context: Context<'_>,
-    edit: &Edit,
-) -> Result<Option<Edit>> {
-    let (Some(cap), None, Some(new)) = (context.collection.cap, &edit.before.body, &edit.after) else {
-        return Ok(None);
-    };
+    new: Option<&Document>,
+) -> Result<Room> {
     let held = data.sizes().of_owned(context.collection.id());
-    if cap.holds(held.documents + 1, held.bytes + new.len() as u64) {
-        return Ok(None);
+    let mut documents = held.documents + u64::from(new.is_some());
+    let mut bytes = held.bytes + new.map_or(0, |new| new.len() as u64);
+    let fits =
+        |documents, bytes| documents <= 1 || context.collection.cap.is_none_or(|cap| cap.holds(documents, bytes));
+    let mut room = Room { evictions: Vec::new(), is_enough: true };
+    if fits(documents, bytes) {
+        return Ok(room);
     }
-    let Some((oldest, _)) = first_from(env, log, data, txns, context, None)? else { return Ok(None) };
-    let before = txns.claim(env, log, data, context, &oldest)?;
-    checked_edit(env, log, data, txns, context, oldest, before, None).map(Some)
+    // A whole turn, however busy the group is, so that few inserts need a second.
+    let rows_max = env.config().rows_per_turn as usize;
+    let (mut oldest, mut rows_left) = (Vec::new(), rows_max);
+    visit_from(env, log, data, txns, context, None, &mut |key, body| {
+        oldest.push(key);
+        (documents, bytes) = (documents - 1, bytes.saturating_sub(body.len() as u64));
+        rows_left = rows_left.saturating_sub(ROWS_PER_STATEMENT + rows_in(body.len()));
+        room.is_enough = fits(documents, bytes) || rows_left > 0;
+        Ok(stop_if(fits(documents, bytes) || rows_left == 0))
+    })?;
+    let spent_before = env.spent();
+    for key in oldest {
+        if !room.evictions.is_empty() && env.spent() - spent_before >= rows_max {
+            return Ok(Room { is_enough: false, ..room });
+        }
+        let before = txns.claim(env, log, data, context, &key)?;
+        room.evictions.push(env.metered(|env, _| checked_edit(env, log, data, txns, context, key, before, None))?);
+    }
+    Ok(room)
+}
+
+/// Elsewhere, an upsert whose search is too long for one step is left to a router's transaction, which cannot insert here.
+pub(super) fn upsert(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    context: Context<'_>,
+    change: &Change,
+    progress: &mut Progress,
+) -> Result<Executed> {
+    let Change::Update { target, update, upsert: Some(new_id), image } = change else {
+        unreachable!("it is an upsert")
+    };
+    if progress.sweep.is_none() {
+        let executed = execute_alone(env, log, data, txns, context, change, &mut progress.first_blocked)?;
+        if executed.result != StatementResult::SearchTooLong {
+            return Ok(executed);
+        }
+    }
+    let found = sweep_for(env, log, data, txns, context, target, progress.sweep.get_or_insert_default())?;
+    let upsert = found.is_none().then_some(*new_id);
+    // No document has the new `_id` yet, so a search that is confined to that finds nothing at once.
+    let only = found.unwrap_or_else(|| rawdoc! { "_id": ObjectId::from_bytes(*new_id) }.into_bytes().into());
+    let target = Target { query: target.query.clone(), only: Some(only) };
+    let change = Change::Update { target, update: update.clone(), upsert, image: *image };
+    let executed = execute_alone(env, log, data, txns, context, &change, &mut progress.first_blocked)?;
+    if executed.result == StatementResult::NO_MATCH {
+        // Its match has changed since an earlier step found it.
+        progress.sweep = None;
+        return Err(Wait::Until(env.now().instant).into());
+    }
+    Ok(executed)
+}
+
+/// The `{_id}` of the first match. It goes by position, a slice at a time, and so meets all that is inserted meanwhile.
+fn sweep_for(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    txns: &Transactions,
+    context: Context<'_>,
+    target: &Target,
+    sweep: &mut Sweep,
+) -> Result<Option<Document>> {
+    let search = ready_search(env, log, data, txns, context, target)?;
+    // With the short slices of a busy group, it might never catch up with the inserts.
+    let (meter, rows_max, mut rows) = (WorkMeter::start(), env.config().rows_per_turn as usize, 0);
+    let is_settled = |sweep: &Sweep| search.sort.is_none() && sweep.first.is_some();
+    // A search that must wait for the disk may have passed over some documents, so its step does not count.
+    let mut next = sweep.clone();
+    let has_more = !is_settled(sweep)
+        && visit_from(env, log, data, txns, context, sweep.next_position, &mut |_, body| {
+            if search.filter.matches(trusted(&body))? {
+                let rank = search.sort.as_ref().map(|sort| sort.key(trusted(&search.measured(body.clone())?)));
+                let rank = rank.transpose()?.unwrap_or_default();
+                if next.first.as_ref().is_none_or(|(best, _)| rank < *best) {
+                    next.first = Some((rank, id_of(&body)));
+                }
+            }
+            next.next_position = Cap::position(trusted(&body)).map(|position| position.saturating_add(1));
+            rows += 1 + rows_in(body.len());
+            Ok(stop_if(is_settled(&next) || rows + rows_in(meter.read()) >= rows_max))
+        })?;
+    *sweep = next;
+    env.charge(rows_in(meter.read()));
+    if has_more && !is_settled(sweep) {
+        env.note_long(rows);
+        return Err(Wait::Until(env.now().instant).into());
+    }
+    Ok(sweep.first.as_ref().map(|(_, id)| id.clone()))
 }
 
 /// The clock's reading, which rises with every write. Restored positions may be ahead of it, and the last is then found by halving:
@@ -73,8 +199,12 @@ fn next_position(env: &mut Env, log: &Log, data: &mut Data, txns: &Transactions,
     let mut next = i64::MIN.wrapping_add_unsigned(log.clock().0);
     let (mut sought, mut vacant_from) = (next, i64::MAX);
     while next < vacant_from {
-        let first = first_from(env, log, data, txns, context, Some(sought))?;
-        match first.and_then(|(_, body)| Cap::position(trusted(&body))) {
+        let mut first = None;
+        visit_from(env, log, data, txns, context, Some(sought), &mut |_, body| {
+            first = Cap::position(trusted(&body));
+            Ok(ControlFlow::Break(()))
+        })?;
+        match first {
             Some(taken) => next = taken.saturating_add(1),
             None => vacant_from = sought,
         }
@@ -83,24 +213,25 @@ fn next_position(env: &mut Env, log: &Log, data: &mut Data, txns: &Transactions,
     Ok(next)
 }
 
-/// As it is stored.
-fn first_from(
+/// Visits documents in their order, as they are stored. Returns whether it was stopped.
+fn visit_from(
     env: &mut Env,
     log: &Log,
     data: &mut Data,
     txns: &Transactions,
     context: Context<'_>,
     position: Option<i64>,
-) -> Result<Option<(DocumentKey, Document)>> {
+    visit: Visit<'_>,
+) -> Result<bool> {
     let [filter, sort, hint] = [Cap::stored_from(position), Cap::order(1), rawdoc! { "hint": Cap::INDEX }]
         .map(|document| Document::from(document.into_bytes()));
     let target = Target { query: Query { filter, sort: Some(sort), hint: Some(hint) }, only: None };
-    let (search, mut first) = (ready_search(env, log, data, txns, context, &target)?, None);
-    let source = data.source(log.view(context.store), None, context.snapshot, u32::MAX);
-    let searched = search.run(source, None, &mut |key, body| {
-        first = Some((key, body));
-        Ok(ControlFlow::Break(()))
-    })?;
+    let search = ready_search(env, log, data, txns, context, &target)?;
+    let searched = search.run(data.source(log.view(context.store), None, context.snapshot, u32::MAX), None, visit)?;
     env.charge(searched.rows);
-    Ok(first)
+    Ok(searched.stopped_at.is_some())
+}
+
+fn stop_if(condition: bool) -> ControlFlow<()> {
+    if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }

@@ -22,7 +22,7 @@ use crate::ledger::sessions::Session;
 use crate::log::Log;
 use crate::log::overlay::Secrecy;
 use crate::migration::Migrations;
-use crate::serve::{locking_read, read, share, statement};
+use crate::serve::{capped, locking_read, read, share, statement};
 use crate::txn::context::{Context, Executed, Liberties, done};
 use crate::txn::open::{Open, aborted};
 use crate::txn::receipts::{self, too_old};
@@ -125,14 +125,8 @@ fn run_alone(
     };
     let (spent_before, mut receipt_bytes) = (env.spent(), session.receipt_bytes(id.number));
     for statement in &write.statements[progress.results.len()..] {
-        if env.has_used_slice(spent_before) {
-            env.note_long(env.spent() - spent_before);
-            return Err(Wait::Until(env.now().instant).into());
-        }
-        // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
-        if log.pending_bytes() >= env.admission().overlay_bytes_for(collection.id(), env.now().instant) {
-            return Err(Wait::Until(env.now().instant + REPLICATION_PAUSE).into());
-        }
+        trim(env, log, data, txns, migrations, context, spent_before, progress)?;
+        keep_pace(env, log, collection.id(), spent_before)?;
         let receipt =
             session.receipt(log.view(store), id.number, statement.number)?.filter(|_| Rule::ReplayReceipts.holds());
         env.charge(session.take_cost());
@@ -144,6 +138,8 @@ fn run_alone(
         if let Some(result) = receipt.filter(|_| !confirms) {
             env.counters_mut().replayed_statements += 1;
             let stops = write.ordered && result.is_error();
+            // An earlier primary may not have got to the end of that.
+            progress.must_trim = collection.cap.is_some() && capped::makes_room(change, &result);
             progress.results.push(result);
             if stops {
                 break;
@@ -152,7 +148,12 @@ fn run_alone(
         }
         let context = Context { explains: receipt_bytes.has_room_for_errors(), ..context };
         let drafted = Context { draft: drafts.get(progress.results.len()), ..context };
-        let executed = share::execute_alone(env, log, data, txns, drafted, change, &mut progress.first_blocked);
+        let executed = match change {
+            Change::Update { upsert: Some(_), .. } if collection.cap.is_some() => {
+                capped::upsert(env, log, data, txns, context, change, progress)
+            }
+            _ => share::execute_alone(env, log, data, txns, drafted, change, &mut progress.first_blocked),
+        };
         let Executed { result, edit, .. } = executed.or_else(as_result)?;
         if context.explains
             && matches!(&result, StatementResult::Failed(error) if error.code == Code::DocumentValidationFailure)
@@ -167,18 +168,15 @@ fn run_alone(
             progress.last_statement_logged = false;
             return Ok(needed);
         }
-        while let Some(edit) = edit.as_ref().filter(|_| !matches!(change, Change::InsertTwin(_)))
-            && let Some(eviction) = super::capped::eviction(env, log, data, txns, context, edit)?
-        {
-            let (eviction, time) = (eviction.finish(0), log.tick(env));
-            data.record_change(env, log, &eviction, time, None);
-            data.stage_edit(env, log, migrations, eviction, time, Secrecy::UntilCommitted);
-            if env.has_used_slice(spent_before) {
-                return Err(Wait::Until(env.now().instant).into());
+        let room = match edit.as_ref().and_then(|edit| edit.after.as_ref()) {
+            Some(new) if collection.cap.is_some() && capped::makes_room(change, &result) => {
+                Some(capped::plan_room(env, log, data, txns, context, Some(new))?)
             }
-        }
+            _ => None,
+        };
         let result = receipt_bytes.admit(result);
         if let StatementResult::Done { .. } = result {
+            progress.must_trim = room.is_some_and(|room| !room.make(env, log, data, migrations));
             let time = log.tick(env);
             if let Some(edit) = edit {
                 let edit = edit.finish(env.config().deltas_max);
@@ -203,13 +201,49 @@ fn run_alone(
         if logged {
             receipts.push((statement.number, result.clone()));
         }
-        progress.last_statement_logged = logged;
+        (progress.last_statement_logged, progress.sweep) = (logged, None);
         progress.results.push(result);
         if stops {
             break;
         }
     }
+    trim(env, log, data, txns, migrations, context, spent_before, progress)?;
     Ok(Vec::new())
+}
+
+/// Comes before each step of a batch.
+fn keep_pace(env: &mut Env, log: &Log, collection: CollectionId, spent_before: usize) -> Result<(), Wait> {
+    if env.has_used_slice(spent_before) {
+        env.note_long(env.spent() - spent_before);
+        return Err(Wait::Until(env.now().instant));
+    }
+    // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
+    if log.pending_bytes() >= env.admission().overlay_bytes_for(collection, env.now().instant) {
+        return Err(Wait::Until(env.now().instant + REPLICATION_PAUSE));
+    }
+    Ok(())
+}
+
+/// Makes the rest of the room for the last statement's document, if one step could not make it all.
+fn trim(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    migrations: &mut Migrations,
+    context: Context<'_>,
+    spent_before: usize,
+    progress: &mut Progress,
+) -> Result<()> {
+    while progress.must_trim && !env.disk_full() {
+        keep_pace(env, log, context.collection.id(), spent_before)?;
+        progress.must_trim = match capped::plan_room(env, log, data, txns, context, None) {
+            // The insert has happened, and must not be reported as refused. The next one meets the same error first.
+            Err(Halt::Fail(_)) => false,
+            room => !room?.make(env, log, data, migrations),
+        };
+    }
+    Ok(())
 }
 
 /// What the next statements would need as things stand, so that a batch does not stop at each one.

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod bounds;
+mod capped;
 mod claims;
 mod dates;
 mod definitions;

@@ -1,0 +1,90 @@
+//! A capped collection evicts only for an insert that happens, however many steps that takes.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Cap, trusted};
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+
+const ENTRIES: i32 = 400;
+const ENTRY_BYTES: i32 = 14;
+
+fn insert(document: RawDocumentBuf) -> Change {
+    Change::Insert(bytes(document))
+}
+
+fn full_log() -> Primary {
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 64, ..ShardConfig::default() });
+    primary.collection.options = bytes(rawdoc! { "capped": true, "size": ENTRIES * ENTRY_BYTES });
+    let built = primary.add_index(Cap::index().to_document());
+    primary.call(built).unwrap();
+    (0..ENTRIES).for_each(|id| _ = primary.write(insert(rawdoc! { "_id": id })));
+    primary
+}
+
+/// It leaves room for ten entries.
+fn report() -> Change {
+    insert(rawdoc! { "_id": -1, "text": "x".repeat(((ENTRIES - 12) * ENTRY_BYTES) as usize) })
+}
+
+fn ids(primary: &mut Primary, filter: RawDocumentBuf) -> Vec<i32> {
+    let time = ReadTime::At(primary.begin().snapshot);
+    let (found, _) = primary.read(primary.read_request(query(filter), time, None));
+    found.iter().map(|it| trusted(it).get_i32("_id").unwrap()).collect()
+}
+
+#[test]
+fn an_insert_that_is_refused_has_evicted_nothing() {
+    let mut primary = full_log();
+    let [large, small] = [report(), insert(rawdoc! { "_id": -1 })].map(|change| {
+        let request = primary.alone(change);
+        primary.send(request)
+    });
+    let [large, small] = [large, small].map(|id| result(primary.await_answer(id)).is_error());
+    assert_ne!(large, small);
+    assert_eq!(ids(&mut primary, rawdoc! {}).len(), if large { ENTRIES as usize } else { 11 });
+}
+
+#[test]
+fn an_election_leaves_every_entry_or_the_insert_and_its_retry_keeps_the_cap() {
+    for steps in 0..4 {
+        let mut primary = full_log();
+        let request = primary.alone(report());
+        primary.send(request.clone());
+        primary.pass(steps);
+        primary.replicate();
+        primary.fail_over();
+        let left = ids(&mut primary, rawdoc! {});
+        assert!(left.contains(&-1) || left.len() == ENTRIES as usize, "{} are left", left.len());
+        assert!(!result(primary.call(request)).is_error());
+        assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter([-1].into_iter().chain(ENTRIES - 10..ENTRIES)));
+    }
+}
+
+#[test]
+fn a_large_insert_ends_beside_small_ones_that_would_take_its_room() {
+    let mut primary = full_log();
+    let request = primary.alone(report());
+    let large = primary.send(request);
+    let has_ended = (ENTRIES..2 * ENTRIES).any(|id| {
+        primary.write(insert(rawdoc! { "_id": id, "text": "x".repeat(1000) }));
+        primary.answer(large).is_some()
+    });
+    assert!(has_ended);
+}
+
+#[test]
+fn of_two_upserts_with_long_searches_one_inserts() {
+    let mut primary = full_log();
+    let upserts = [1, 2].map(|number| {
+        let target = Target { query: query(rawdoc! { "job": "new" }), only: None };
+        let update = bytes(rawdoc! { "u": { "$setOnInsert": { "_id": -i32::from(number) } } });
+        let request = primary.alone(Change::Update { target, update, upsert: Some([number; 12]), image: None });
+        primary.send(request)
+    });
+    for id in upserts {
+        assert!(matches!(result(primary.await_answer(id)), StatementResult::Done { .. }));
+    }
+    assert_eq!(ids(&mut primary, rawdoc! { "job": "new" }).len(), 1);
+}
