@@ -18,6 +18,8 @@ pub struct VersionGate(u32);
 impl VersionGate {
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
+    /// An upsert may carry the document that it is to insert.
+    pub const SUPPLIED_UPSERTS: Self = Self(31);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -4,7 +4,7 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::{Reshape, namespaces::named_by, stages::Spec};
 use crate::{
-    Code, Result,
+    Code, Collation, Result, Update,
     expression::Scope,
     path,
     value::{Value, ValueBuf, Writer},
@@ -23,6 +23,8 @@ pub struct Merge {
     pub on: Option<Vec<String>>,
     matched: Matched,
     pub unmatched: Unmatched,
+    /// The pipeline's, which need not be the one that documents are matched by.
+    collation: Collation,
 }
 
 enum Matched {
@@ -83,20 +85,36 @@ impl Merge {
         })
     }
 
+    /// Whether merging could change this field of a document that was matched on it. Errs towards yes.
+    pub fn may_change(&self, path: &str) -> bool {
+        let Matched::Pipeline(stages, _) = &self.matched else { return false };
+        let is_other = |name: &str| path::split(name).0 != path::split(path).0;
+        !stages.view().items_or_self().flat_map(Value::fields).all(|(name, operand)| match name {
+            "$set" | "$addFields" => operand.fields().all(|(name, _)| is_other(name)),
+            "$unset" => operand.items_or_self().all(|name| name.str().is_some_and(is_other)),
+            _ => false,
+        })
+    }
+
     /// What to do to that document, as `Update::parse` takes it. Nothing if there must be no such document.
-    pub fn update(&self, result: &RawDocument) -> Result<Option<RawDocumentBuf>> {
-        let result = Value::from(result);
+    /// As an upsert, it inserts the result as it is.
+    pub fn update(&self, result: &RawDocument, is_upsert: bool) -> Result<Option<RawDocumentBuf>> {
+        let (result, mut statement) = (Value::from(result), Writer::new());
         let update = match &self.matched {
             Matched::Fail => return Ok(None),
             Matched::Replace => result.into(),
             Matched::Keep => ValueBuf::document([("$set", Value::EMPTY_DOCUMENT)]),
             Matched::Merge => ValueBuf::document([("$set", result)]),
             Matched::Pipeline(stages, definitions) => {
-                definitions.evaluate(Some(Scope::new(result, None)))?.bind_pipeline(stages.view())?
+                statement.field(Update::COLLATION, (&self.collation.attach(&RawDocumentBuf::new())).into());
+                self.collation
+                    .apply(|| definitions.evaluate(Some(Scope::new(result, None)))?.bind_pipeline(stages.view()))?
             }
         };
-        let mut statement = Writer::new();
         statement.field("u", update.view());
+        if is_upsert {
+            statement.field(Update::SUPPLIED, result);
+        }
         Ok(Some(statement.finish()))
     }
 
@@ -115,7 +133,13 @@ impl Merge {
         let matched = Matched::parse(operand.get("whenMatched"), operand.get("let"))?;
         let legal = unmatched == Unmatched::Insert || !matches!(matched, Matched::Keep | Matched::Fail);
         ensure!(legal, 51181, "this combination of 'whenMatched' and 'whenNotMatched' is not supported");
-        Ok(Self { namespace, on: operand.get("on").present().map(on_fields).transpose()?, matched, unmatched })
+        Ok(Self {
+            namespace,
+            on: operand.get("on").present().map(on_fields).transpose()?,
+            matched,
+            unmatched,
+            collation: Collation::current(),
+        })
     }
 }
 

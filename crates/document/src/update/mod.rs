@@ -22,7 +22,11 @@ use crate::{
 };
 
 #[derive(Clone, Debug)]
-pub struct Update(Form);
+pub struct Update {
+    form: Form,
+    supplied: Option<RawDocumentBuf>,
+    collation: Option<Collation>,
+}
 
 #[derive(Clone, Debug)]
 enum Form {
@@ -39,12 +43,18 @@ pub struct UpdateContext {
 }
 
 impl Update {
-    /// Reads `u` and `arrayFilters` from an update statement.
+    /// A field of a statement of `$merge`'s, which no client may give: the document that it inserts as an upsert.
+    pub const SUPPLIED: &str = "$supplied";
+    /// Another: an empty filter that bears the collation of its pipeline, in place of that of its own filter.
+    pub(crate) const COLLATION: &str = "$collated";
+
+    /// Reads `u` and `arrayFilters` from an update statement, and those two.
     pub fn parse(statement: &RawDocument) -> Result<Self> {
-        work::bounded(|| {
-            let statement = Value::from(statement);
+        let statement = Value::from(statement);
+        let collation = statement.get(Self::COLLATION).document().and_then(Collation::of_filter);
+        collation.unwrap_or_else(Collation::current).bounded(|| {
             let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
-            Ok(Self(match update.kind {
+            let form = match update.kind {
                 Kind::Document if !update.is_operator() => Form::Replacement(crate::trusted(update.bytes).to_owned()),
                 Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
                 Kind::Array => {
@@ -57,7 +67,8 @@ impl Update {
                 }
                 Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
                 _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
-            }))
+            };
+            Ok(Self { form, supplied: statement.get(Self::SUPPLIED).document().map(ToOwned::to_owned), collation })
         })
     }
 
@@ -67,23 +78,23 @@ impl Update {
     }
 
     pub fn is_replacement(&self) -> bool {
-        matches!(self.0, Form::Replacement(_))
+        matches!(self.form, Form::Replacement(_))
     }
 
     /// Whether MongoDB counts it as a modification even if the result is the same: a replacement, unless it is written
     /// just as the document is.
     pub fn rewrites(&self, document: &RawDocument) -> bool {
-        matches!(&self.0, Form::Replacement(replacement) if replacement.as_bytes() != document.as_bytes())
+        matches!(&self.form, Form::Replacement(replacement) if replacement.as_bytes() != document.as_bytes())
     }
 
     /// Whether it stores the time as a timestamp, which must differ from one document to the next.
     pub fn stores_timestamp(&self) -> bool {
-        matches!(&self.0, Form::Operators(modifications) if modifications.stores_timestamp())
+        matches!(&self.form, Form::Operators(modifications) if modifications.stores_timestamp())
     }
 
     /// Errs towards yes: any pipeline may use `$$NOW`.
     pub fn may_read_clock(&self) -> bool {
-        match &self.0 {
+        match &self.form {
             Form::Operators(modifications) => modifications.reads_clock(),
             form => matches!(form, Form::Pipeline(..)),
         }
@@ -103,7 +114,7 @@ impl Update {
 
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        filter.collation().bounded(|| {
+        self.collation.unwrap_or(filter.collation()).bounded(|| {
             let updated = self.run(document.into(), Some(filter), context)?;
             check_size(updated)
         })
@@ -111,6 +122,9 @@ impl Update {
 
     /// The document to insert when nothing matched: the update, applied to the filter's equalities.
     pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
+        if let Some(supplied) = &self.supplied {
+            return Ok(crate::storable(supplied, || new_id)?.into_owned());
+        }
         filter.collation().bounded(|| {
             // MongoDB has simplified such a filter to `false` by now, and so finds no equalities in it.
             let is_false =
@@ -131,7 +145,7 @@ impl Update {
 
     /// There is no filter when inserting.
     fn run(&self, document: Value, filter: Option<&Filter>, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        match &self.0 {
+        match &self.form {
             Form::Replacement(replacement) => {
                 // A pipeline may make such names, since it has `$setField` to show that they are meant.
                 Value::from(replacement).fields().try_for_each(|(name, _)| check_top_level_name(name))?;

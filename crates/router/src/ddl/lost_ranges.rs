@@ -85,6 +85,12 @@ impl Operation {
 }
 
 impl Ddl {
+    /// Whether `$out` was filling it, and some of the results went with a group. That is on record before a successor answers.
+    pub(super) async fn has_lost_results(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let records = rawdoc! { "_id": { "$gt": PREFIX, "$lt": "lost/" }, "collection": i64::from(entry.id.0) };
+        Ok(entry.is_temporary && !self.read_catalog(Counters, records).await?.is_empty())
+    }
+
     /// For a lost group's entry, before its successor is listed.
     pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await

@@ -17,6 +17,7 @@ mod in_transaction;
 mod indexes;
 mod key_zones;
 mod lost_ranges;
+mod merge;
 mod migration;
 mod names;
 mod output;
@@ -32,6 +33,7 @@ mod version;
 mod views;
 
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, SystemCollection};
@@ -69,6 +71,8 @@ pub(crate) struct Shared {
     quotas: Quotas,
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     copies_renewed_in: Mutex<Term>,
+    /// That gate has been found open.
+    may_supply_upserts: AtomicBool,
 }
 
 #[derive(Default)]

@@ -74,6 +74,10 @@ impl Ddl {
                 return Err(Cause::new(Code::ConflictingOperationInProgress, message));
             }
             check(source, replaced)?;
+            if self.has_lost_results(source).await? {
+                let message = format!("a group was lost with results of this $out, so {to} has not been replaced");
+                return Err(Cause::new(Code(125), message));
+            }
             if must_wait {
                 if waited >= DRAIN_WAIT_MAX {
                     let message = format!(
@@ -180,6 +184,10 @@ impl Ddl {
         else {
             return self.store_and_share(&target.cancel_rename()).await;
         };
+        // Only now, since it may have been a successor that suspended it.
+        if self.has_lost_results(source).await? {
+            return self.store_and_share(&target.cancel_rename()).await;
+        }
         let mut arriving = source.arrive(departure, target, self.tick());
         arriving.retries_after = arriving.retries_after.max(retries_after);
         let arriving = self.with_losses(arriving);

@@ -187,6 +187,9 @@ impl Operation {
             if is_plain_write && answer.was_sent && matches!(answer.result, Err(Failure::StaleRouting)) {
                 self.turned_away_under.update(|first| first.or(Some(sent_under)));
             }
+            if is_write && answer.result.is_ok() {
+                self.written.note(group, sent_under);
+            }
             match &answer.result {
                 Err(Failure::Replaced) => request = answer.request,
                 _ => break answer,

@@ -17,6 +17,7 @@ mod replays;
 mod route;
 mod times;
 mod transit;
+mod written;
 
 use std::cell::{Cell, OnceCell};
 use std::net::IpAddr;
@@ -34,6 +35,7 @@ use self::memory::Shares;
 pub(crate) use self::transit::Loan;
 pub use self::transit::ReplyMemory;
 use self::transit::{Borrower, Transit};
+use self::written::WrittenGroups;
 use crate::commit::{Epoch, RecoveryToken};
 use crate::config::Config;
 use crate::error::{Advice, Cause, Error, Result, in_transaction, is_outage};
@@ -93,6 +95,7 @@ pub struct Operation {
     pub(crate) sent_after: Option<Timestamp>,
     /// What `successors_listed_by` was when it first sent a plain write that was turned away, perhaps after a copy had run.
     turned_away_under: Cell<Option<u64>>,
+    pub(crate) written: WrittenGroups,
     /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
     pub(crate) needs_same_definition: bool,
     pub write_options: WriteOptions,
@@ -267,6 +270,7 @@ impl Operations {
             is_noted: false,
             sent_after: None,
             turned_away_under: Cell::new(None),
+            written: WrittenGroups::default(),
             needs_same_definition: false,
             write_options: WriteOptions::default(),
             may_read: None,

@@ -136,6 +136,7 @@ impl Operation {
                         }
                     }
                     self.step(&mut batch, &route, id).await?;
+                    self.check_no_write_lost()?;
                     routed_by = Some(route);
                 }
                 None if create && let Some(id) = repeated => {

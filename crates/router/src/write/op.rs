@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bson::oid::ObjectId;
-use bson::{RawDocumentBuf, cstr, rawdoc};
+use bson::{RawDocumentBuf, cstr};
 use waybill_catalog::Route;
 use waybill_document::{
     Code, Filter, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as, timeless_clauses,
@@ -96,7 +96,7 @@ impl WriteOp {
         self.is_upsert() || matches!(self, WriteOp::Insert(_))
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         match self {
             WriteOp::Insert(document) => document.len(),
             WriteOp::Update { query, update, .. } => query.filter.len() + update.len(),
@@ -121,9 +121,13 @@ impl WriteOp {
                 }
             }
             WriteOp::Update { update, .. } => {
-                let replacement = field(trusted(update), "u").and_then(|u| u.as_document());
-                if let Some(filled) = replacement.and_then(|replacement| fill_timestamps(replacement, now)) {
-                    *update = rawdoc! { "u": filled }.into_bytes().into();
+                for whole in ["u", Update::SUPPLIED] {
+                    let document = field(trusted(update), whole).and_then(|it| it.as_document());
+                    let Some(filled) = document.and_then(|it| fill_timestamps(it, now)) else { continue };
+                    let fields = trusted(update).iter().flatten();
+                    let fields =
+                        fields.map(|(name, it)| (name, if name.as_str() == whole { (&filled).into() } else { it }));
+                    *update = fields.collect::<RawDocumentBuf>().into_bytes().into();
                 }
             }
             WriteOp::Delete { .. } => {}

@@ -595,6 +595,75 @@ async fn out_to_b(operation: &mut Operation) -> Result<()> {
 }
 
 #[test]
+fn out_replaces_its_target_with_every_result_or_not_at_all_whenever_a_group_is_lost() {
+    // Groups take turns, so only the temporary collection is in the third.
+    let set_up = || {
+        let mut cluster = Cluster::new(3);
+        [(A, 1), (B, 2)].into_iter().for_each(|(name, id)| put(&mut cluster, 1, name, rawdoc! { "_id": id }).unwrap());
+        cluster
+    };
+    let unused = [G0, G1, G2].into_iter().find(|&group| set_up().documents(group) == 0).unwrap();
+    let lose = |cluster: &mut Cluster| {
+        let is_suspension = |request: &Request| matches!(request, Request::Definition(DefinitionRequest::Install(it)) if it.collection.is_suspended());
+        let was_complete = cluster.requests.iter().any(|(group, it)| *group == unused && is_suspension(it));
+        cluster.form_again(unused);
+        crate::losses::accept_loss_of(cluster, unused);
+        was_complete
+    };
+    pause_at_every_step(set_up, out_to_b, lose, |cluster, outcome, was_complete| {
+        let target = &contents(cluster)[B];
+        assert!(
+            *target == [if outcome.is_ok() { 1 } else { 2 }] || was_complete && outcome.is_ok(),
+            "{outcome:?} {target:?}"
+        );
+    });
+}
+
+#[test]
+fn a_command_of_several_steps_does_not_succeed_with_only_those_after_a_loss() {
+    let two_inserts = async |it: &mut Operation| {
+        for id in [2, 3] {
+            it.write(A, vec![insert(rawdoc! { "_id": id })], true).await?.remove(0).result?;
+        }
+        Ok(())
+    };
+    let lose = |cluster: &mut Cluster| {
+        cluster.form_again(G0);
+        crate::losses::accept_loss_of(cluster, G0);
+    };
+    let mut cluster = with_a();
+    let (go_on, told) = futures::channel::oneshot::channel();
+    let pending = cluster.start(0, async move |client| {
+        let mut operation = client.begin().await?;
+        two_inserts(&mut operation).await?;
+        told.await.unwrap();
+        two_inserts(&mut operation).await
+    });
+    cluster.pass(100);
+    lose(&mut cluster);
+    cluster.pass(3000);
+    go_on.send(()).unwrap();
+    assert_eq!(cluster.finish(pending).map_err(|error: Error| error.cause.code), Err(Code::OutcomeUnknown));
+}
+
+#[test]
+fn out_leaves_no_collection_whenever_its_time_runs_out() {
+    for limit in 1.. {
+        let mut cluster = with_a();
+        on(&mut cluster, 1, async |it| it.create_indexes(B, vec![unique_port()]).await).unwrap();
+        let outcome = cluster.run(0, async move |mut client| {
+            client.context.time_limit = Some(Duration::from_millis(limit));
+            out_to_b(&mut client.begin().await?).await
+        });
+        cluster.pass(500);
+        assert_eq!(Vec::from_iter(contents(&mut cluster).into_keys()), [A, B], "after {limit} ms");
+        if outcome.is_ok() {
+            return;
+        }
+    }
+}
+
+#[test]
 fn out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile() {
     let changes: [fn(&mut Cluster); 3] = [
         |cluster| on(cluster, 1, async |it| it.create_indexes(B, vec![unique_port()]).await).map(drop).unwrap(),
