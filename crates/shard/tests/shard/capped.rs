@@ -38,6 +38,7 @@ fn ids(primary: &mut Primary, filter: RawDocumentBuf) -> Vec<i32> {
 fn an_insert_that_is_refused_has_evicted_nothing() {
     let mut primary = full_log();
     let [large, small] = [report(), insert(rawdoc! { "_id": -1 })].map(|change| {
+        primary.pass(10);
         let request = primary.alone(change);
         primary.send(request)
     });
@@ -48,12 +49,11 @@ fn an_insert_that_is_refused_has_evicted_nothing() {
 
 #[test]
 fn an_election_leaves_every_entry_or_the_insert_and_its_retry_keeps_the_cap() {
-    for steps in 0..4 {
+    for steps in [1, 10, 30, 100] {
         let mut primary = full_log();
         let request = primary.alone(report());
         primary.send(request.clone());
         primary.pass(steps);
-        primary.replicate();
         primary.fail_over();
         let left = ids(&mut primary, rawdoc! {});
         assert!(left.contains(&-1) || left.len() == ENTRIES as usize, "{} are left", left.len());
