@@ -47,3 +47,10 @@ def test_its_pipeline_compares_by_the_commands_collation(db):
     db.create_collection("tags", collation=CASELESS).insert_one({"_id": 1, "tag": "mw"})
     merge(db.tags, [{"_id": 1, "tag": "MW"}], whenMatched=[{"$set": {"same": {"$eq": ["$tag", "$$new.tag"]}}}])
     assert db.tags.find_one()["same"] is False
+
+
+@pytest.mark.waybill_only
+def test_ids_that_only_a_collation_makes_equal_meet_across_groups(db):
+    shard(db.create_collection("ports", collation=CASELESS), {"_id": "hashed"})
+    merge(db.ports, [{"_id": name} for name in ("oslo", "OSLO", "Oslo")], whenMatched="keepExisting")
+    assert ids(db.ports.find()) == ["oslo"]
