@@ -130,6 +130,16 @@ pub enum Rule {
     RefuseOldClaims,
     /// A router tells the catalog of an ID that it has called aborted, in case its claim replicas are lost.
     ReportRefusals,
+    /// An ID is called aborted only by the losses in the last listing of the groups that were asked.
+    JudgeAfterListing,
+    /// A fence does not show that a lost group had refused its ID.
+    FenceIsNoProof,
+    /// After a loss, an ID that nobody has heard of is called aborted only if every router has reported what it knew.
+    HearEveryRouter,
+    /// The numbers that routers remember are old, if their claim replicas have been lost.
+    HeedUsedNumbers,
+    /// A successor's answer to a write does not count for a snapshot from before it was listed.
+    CheckWritesSnapshot,
     /// A number that was reserved when a group was lost counts as used, until its router reports otherwise.
     RecordReservations,
     /// A claim replica's reservations move with it.
@@ -264,6 +274,7 @@ impl Rule {
         Rule::CommitInOwnEpoch,
         Rule::RefuseOldClaims,
         Rule::ReportRefusals,
+        Rule::FenceIsNoProof,
         Rule::RecordReservations,
         Rule::CarryReservations,
         Rule::MarkContested,
@@ -272,6 +283,10 @@ impl Rule {
         Rule::RecordAnchored,
         Rule::MatchEitherOutcome,
     ];
+
+    /// These keep answers true after a loss, in the simulator's `losses`.
+    pub const FOR_OUTCOMES: &[Rule] =
+        &[Rule::JudgeAfterListing, Rule::HearEveryRouter, Rule::HeedUsedNumbers, Rule::CheckWritesSnapshot];
 
     /// These matter only in a group that has grown beyond three.
     pub const FOR_FIVE: &[Rule] = &[

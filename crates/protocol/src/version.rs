@@ -20,6 +20,8 @@ impl VersionGate {
     pub const PINNED_KEYS: Self = Self(31);
     /// An upsert may carry the document that it is to insert.
     pub const SUPPLIED_UPSERTS: Self = Self(31);
+    /// Every router registers in the catalog before it commits anything.
+    pub const ROUTERS_REGISTER: Self = Self(31);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

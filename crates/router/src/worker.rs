@@ -188,6 +188,7 @@ impl Worker {
         self.spread_primaries();
         self.tend_claim_replicas();
         self.send_reports_if_any();
+        self.report_new_numbers_if_any();
         self.renew_view_holders_if_due();
         self.expire_cursors();
         self.look_for_refreshes_if_due();

@@ -42,6 +42,8 @@ mod faults;
 mod history;
 #[cfg(test)]
 mod key_zones;
+#[cfg(test)]
+mod losses;
 mod model;
 mod network;
 mod patience;

@@ -1,6 +1,6 @@
-# An ID that is used again after a loss is called aborted (open unless its status was asked first)
+# An ID that is used again after a loss is called aborted
 
-*2027-01-05 · lost-groups · partly fixed*
+*2027-01-05 · lost-groups · fixed*
 
 **How it shows.** A transaction commits, and three of its session's seats are then lost, as with a cluster's only group. Its status is `OutcomeUnknown`. Its client sends a statement under the same ID,
 or an abort with no recovery token, to a router that did not run it. The status is now `aborted`, against P26. No stock driver does this. [The script](../../../tests/bugs/id_used_again_after_a_loss_is_called_aborted.py) shows both.
@@ -36,9 +36,9 @@ outweighs that (`check_outcome_known`, in `router/src/transaction/status.rs`). S
 
 In a blind bucket, a status that is not `committed` takes up to four more reads of the catalog. A new ID that is asked about before its first statement arrives now stays unknown, where that statement used to make it `aborted`.
 
-## What is left, and why
+## What that left, and why
 
-If nobody asks first, the ID is still called `aborted`. `an_id_that_is_used_again_before_anyone_asks_is_told_from_a_new_one`, in `crates/router/tests/router/evidence.rs`, stages two histories. In both the catalog elects, router R dies, the only group G loses
+If nobody asks first, the ID is still called `aborted`. `an_id_that_is_used_again_after_its_router_died_too_is_as_unknown_as_a_new_one`, in `crates/router/tests/router/evidence.rs`, stages two histories. In both the catalog elects, router R dies, the only group G loses
 all its disks, and that is accepted. Then another router is sent a first statement under ID N, and N's status is asked.
 
 | | While the catalog elected | What is owed |
@@ -50,3 +50,7 @@ Only R and G took any step that differs, and the catalog heard from neither. So 
 
 `OutcomeUnknown` in both would be the answer for every transaction that fails to commit in that cluster from then on, until its session had committed one, since any of them could be A. That test forbids it.
 No router dies in the test, so a design that registered every router, and had each remember every ID that the catalog lacked, could pass it. It would still meet these two histories, and break promise 4 in B, which stock drivers make, to mend A, which none does.
+
+## Closed
+
+On 2027-01-09 [routers were registered](../../decisions/routers-as-witnesses.md), and that price was taken. Both histories now get `OutcomeUnknown`.

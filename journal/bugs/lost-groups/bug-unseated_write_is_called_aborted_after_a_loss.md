@@ -1,6 +1,6 @@
-# A write that went on without its seats is called aborted after a loss (open if its router dies too)
+# A write that went on without its seats is called aborted after a loss
 
-*2027-01-05 · lost-groups · partly fixed*
+*2027-01-05 · lost-groups · fixed*
 
 **How it shows.** A retryable write is acknowledged while every other group and the catalog are down. Its own group then loses all its disks, and that loss is accepted.
 `transactionStatus` says `aborted`, where the guarantees say `OutcomeUnknown`. The write's document went with the group, so the answer agrees with the data, but not with what its client was told.
@@ -29,10 +29,10 @@ that answers (`router/src/transaction/unseated.rs`). The next acceptance of a lo
 
 It costs nothing while the seats answer. While they do not, a router stores at most four reports a second, with about 18 bytes for each session that has written, and they stay for good. It remembers a million sessions. Not measured.
 
-## What is left, and why
+## What that left, and why
 
 The write is still called `aborted` if no report reaches the catalog before the loss is accepted: its router has died, or is paused or cut off for all that time.
-`a_write_whose_router_died_too_is_told_from_a_transaction_that_never_ran`, in `crates/router/tests/router/evidence.rs`, stages two histories. In both, every group but G is electing, the catalog too, and router R is sent one command under ID N.
+`a_write_whose_router_died_too_is_as_unknown_as_a_transaction_that_never_ran`, in `crates/router/tests/router/evidence.rs`, stages two histories. In both, every group but G is electing, the catalog too, and router R is sent one command under ID N.
 Then R dies, G loses all its disks, the others elect, and the loss is accepted.
 
 | | The command | What is owed |
@@ -48,3 +48,7 @@ Only R and G took any step that differs, and neither sent anything that arrived.
 
 That last condition is the one opening. If every router were registered before it served, and an acceptance heard from each, unheard IDs could be `aborted` when all had answered, and unknown when one had not. That would pass the test, in which no router dies, and would
 still break promise 4 in B. It was not built. A router that has ever died would have to be struck off, or it would spoil every later loss, and that takes a fence in every group, since it may only be paused.
+
+## Closed
+
+On 2027-01-09 [routers were registered](../../decisions/routers-as-witnesses.md), and that price was taken. Both histories now get `OutcomeUnknown`.

@@ -3,7 +3,7 @@
 //! Invariant: it only inserts, and only documents whose keys the group owned when it was lost and whose `_id` nothing has
 //! taken since. The cluster remembers how far it has come, so a second run brings back nothing that was deleted after the first.
 //!
-//! It restores no outcomes: the cluster's own account of its transactions already allows for the loss.
+//! It restores no outcomes, but first has the cluster refuse every repeat of a write that the backup holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -21,6 +21,7 @@ use super::file_progress::FileProgress;
 use super::loading::AS_STORED;
 use super::manifest::{Collection, DataFile, Manifest};
 use super::misfits::id_of;
+use super::outcomes::bar_repeats;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 use crate::problems::Problems;
@@ -72,6 +73,7 @@ impl<'a> Repair<'a> {
     pub(super) fn run(&self, groups: &[String]) -> Result<()> {
         let (problems, kept) = (Problems::default(), AtomicU64::new(0));
         let plan = self.plan(groups, &problems).context("nothing was changed")?;
+        bar_repeats(&mut Client::new(self.deployment, 0)?, self.directory, self.sums, self.manifest)?;
         self.progress.show_during("Restoring", || {
             plan.iter().try_for_each(|(loss, collection)| {
                 let unfinished = || format!("{} is UNFINISHED; run the restore again to finish it", loss.namespace());

@@ -65,6 +65,26 @@ pub(super) fn restore_outcomes(
     send(batch)
 }
 
+/// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
+pub(super) fn bar_repeats(client: &mut Client, directory: &Path, sums: &Sums, manifest: &Manifest) -> Result<()> {
+    let Some(file) = &manifest.outcomes else { return Ok(()) };
+    let mut send = |batch: Batch| {
+        let outcomes = batch.documents.iter().collect::<RawArrayBuf>();
+        client.run(ADMIN, &rawdoc! {"restoreOutcomes": outcomes, "lost": true}).map(drop)
+    };
+    let mut batch = Batch::default();
+    read_file(directory, sums, file, |outcome| {
+        if outcome.get("blocks")?.is_some() {
+            if !batch.has_room_for(outcome) {
+                send(std::mem::take(&mut batch))?;
+            }
+            batch.push(outcome.to_owned());
+        }
+        Ok(())
+    })?;
+    send(batch)
+}
+
 /// Makes the outcome unknown of whatever has committed in the cluster and is not in the backup. A restore that replaces data
 /// calls it after `restore_outcomes`: before it replaces any, in case it is interrupted, and again for what commits meanwhile.
 pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &Manifest) -> Result<()> {

@@ -38,9 +38,10 @@ impl Access {
         assert!(asker.owner.is_none_or(|owner| owner.owns(own)), "{own:?} lacks the tag of the user who asks about it");
         let id = |session| TransactionId { session, ..given };
         let is_proven_own = token.as_ref().is_some_and(|token| token.proves(self, id(own)));
-        let status = self.status_as_asked(asker, id(own), token).await?;
-        if matches!(status, Status::Committed | Status::Pending) || is_proven_own {
-            return Ok(status);
+        let status = self.status_as_asked(asker, id(own), token).await;
+        let is_unknown = status.as_ref().is_err_and(|error| error.cause.code == Code::OutcomeUnknown);
+        if !(is_unknown || matches!(status, Ok(Status::Aborted | Status::Unsettled))) || is_proven_own {
+            return status;
         }
         let Some(used) = self.unless_electing(self.users_of(asker, inquiry)).await? else {
             return Ok(Status::Pending);
@@ -49,7 +50,8 @@ impl Access {
             Some(&[only]) if only != own && inquiry.may_ask_of_others => {
                 return self.status_as_asked(asker, id(only), None).await;
             }
-            Some(used) if used.iter().all(|&session| session == own) => return Ok(status),
+            Some(used) if used.iter().all(|&session| session == own) => return status,
+            None if is_unknown => return status,
             None if !asker.settles => return Ok(Status::Unsettled),
             _ => {}
         }

@@ -12,8 +12,8 @@ use super::snapshot::SnapshotPage;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::replays::{
-    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, named, session_prefix,
-    user_prefix,
+    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in, named,
+    session_prefix, user_prefix,
 };
 
 /// Where a listing goes on.
@@ -46,7 +46,11 @@ impl Operation {
                 Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
                 Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
                     Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
-                    None => (Vec::new(), Some(Place::Inherited(String::new()))),
+                    None => {
+                        let is_incomplete = worker.may_lack_old_numbers().await?;
+                        let marker = is_incomplete.then(|| unknown_marker(None).into_bytes().into());
+                        (Vec::from_iter(marker), Some(Place::Inherited(String::new())))
+                    }
                 },
                 Place::Inherited(after) => {
                     let filter = rawdoc! { "_id": { "$gt": after } };
@@ -75,11 +79,24 @@ impl Operation {
         })
     }
 
+    /// For documents that `list_outcomes` gave before a group was lost. None of their numbers will run again. It may be repeated.
+    pub async fn restore_lost_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let mut highest = Vec::new();
+            for document in &documents {
+                let last = |block: &Outcomes| Some(TransactionId { session: block.session, number: block.highest()? });
+                highest.extend(blocks_in(document)?.iter().filter_map(last).max());
+            }
+            self.make_old(highest).await
+        })
+    }
+
     /// Whether data has been restored here without its outcomes, and someone may still ask about them.
     /// With no `backup` named, `false` is said of them all.
     pub async fn set_outcomes_unknown(&mut self, are_unknown: bool, backup: Option<Timestamp>) -> Result<()> {
         self.read_only = false;
-        let marker = rawdoc! { "_id": backup.map_or(UNKNOWN.to_owned(), |time| format!("{UNKNOWN}.{}", time.0)) };
+        let marker = unknown_marker(backup);
         perform!(self, async {
             match are_unknown {
                 true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
@@ -193,6 +210,10 @@ impl Admin {
         let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
         self.call_each(&groups, |_| request::Restores(batches)).all().await
     }
+}
+
+fn unknown_marker(backup: Option<Timestamp>) -> bson::RawDocumentBuf {
+    rawdoc! { "_id": backup.map_or(UNKNOWN.to_owned(), |time| format!("{UNKNOWN}.{}", time.0)) }
 }
 
 fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {

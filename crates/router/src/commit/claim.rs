@@ -55,6 +55,9 @@ impl Coordinator {
                 claim_result = if has_committed { ClaimResult::Committing } else { ClaimResult::Refused };
             }
         }
+        if claim_result <= ClaimResult::Refused {
+            self.note_begun(id);
+        }
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
         let is_old = claim_result < ClaimResult::Passed
             && Rule::RefuseOldClaims.holds()
@@ -87,10 +90,12 @@ impl Coordinator {
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
         let reason = match self.claim_briefly(Claim::for_write(id)).await {
             (ClaimResult::Granted, has_majority) => {
-                if !has_majority {
-                    self.note_unclaimed(id);
+                if has_majority {
+                    self.note_used(id)
+                } else {
+                    self.note_unclaimed(id)
                 }
-                return Ok(());
+                return self.check_registered().await;
             }
             (ClaimResult::Passed, _) => "this session has started a later one",
             _ => "a transaction has used it",

@@ -13,7 +13,8 @@
 //! comes after the loss raises a counter, and every router then reads its copy again within a second.
 //!
 //! If three of a bucket's claim replicas are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
-//! have committed, unless a claim replica shows that it is new. That bears on statuses alone. A write that is left has its number.
+//! have committed, unless a claim replica shows that it is new. That bears on statuses alone. Its old numbers are those that
+//! the routers remember (see `witnesses`), and those of a backup from which the lost documents are put back.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +69,8 @@ struct Highest {
     refused: BTreeMap<SessionId, u64>,
     reserved: ReservedAtLoss,
     reports_due: Instant,
+    /// Some router had not reported on the latest loss, before this was read.
+    lacks_witness: bool,
     /// This router's attempts whose anchors were lost, until it has looked at them.
     own_anchored: Vec<(SessionId, Reservation)>,
 }
@@ -84,6 +87,10 @@ struct Page {
 }
 
 impl Highest {
+    fn is_blind(&self, session: SessionId) -> bool {
+        self.blind.contains(&ClaimReplica::bucket_of(session)[0])
+    }
+
     fn is_used(&self, id: TransactionId) -> bool {
         self.by_session.get(&id.session).is_some_and(|&it| id.number <= it)
             || self.reserved.covers(id, ReservationState::Ended)
@@ -154,10 +161,18 @@ impl Coordinator {
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,
     ) -> Result<(), Cause> {
-        let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
-        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page, "epoch": epoch })
-            .await
-            .map(drop)
+        let report = rawdoc! { "unseated": page_of(numbers), "epoch": epoch };
+        self.insert_numbered(SystemCollection::LossWatermarks, report).await.map(drop)
+    }
+
+    /// They count only in a later epoch, and a blind bucket.
+    pub(super) async fn store_used_numbers(
+        &self,
+        numbers: Vec<(SessionId, u64)>,
+        epoch: bson::Timestamp,
+    ) -> Result<(), Cause> {
+        let report = rawdoc! { "used": page_of(numbers), "epoch": epoch };
+        self.insert_numbered(SystemCollection::LossWatermarks, report).await.map(drop)
     }
 
     pub(super) async fn store_refused_numbers(
@@ -176,7 +191,7 @@ impl Coordinator {
         Ok(())
     }
 
-    async fn count_late_report(&self) -> Result<(), Cause> {
+    pub(super) async fn count_late_report(&self) -> Result<(), Cause> {
         self.increment_counter(LATE_REPORTS).await
     }
 
@@ -200,8 +215,7 @@ impl Coordinator {
         let mut is_reported = false;
         if self.group_incarnations().has_successors() {
             let look = async |document: Document| {
-                let page: Page =
-                    decode(trusted(&document).get_binary("unseated")?.bytes).map_err(|_| unexpected_reply())?;
+                let page = page_in(&document, "unseated")?;
                 is_reported |=
                     page.numbers.iter().any(|&(session, highest)| session == id.session && id.number <= highest);
                 Ok(())
@@ -215,6 +229,12 @@ impl Coordinator {
 
     pub(super) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         self.store_loss_watermarks(Page { numbers, ..Page::default() }).await
+    }
+
+    /// For a loss that has been accepted. Every router heeds them within a second.
+    pub(crate) async fn add_old_numbers(&self, ids: &[TransactionId]) -> Result<(), Cause> {
+        self.store_old_numbers(ids.iter().map(|id| (id.session, id.number)).collect()).await?;
+        self.count_late_report().await
     }
 
     async fn store_loss_watermarks(&self, page: Page) -> Result<(), Cause> {
@@ -243,11 +263,17 @@ impl Coordinator {
                 self.consult_loss_watermarks(|old| sessions.filter_map(|it| old.reserved.highest(it)).collect()).await?
             }
             Err(_) => {
-                let numbers = page_in(&document)?.numbers.into_iter();
+                let numbers = page_in(&document, "page")?.numbers.into_iter();
                 numbers.map(|(session, number)| TransactionId { session, number }).collect()
             }
         };
         Ok(Some((ids, trusted(&document).get_i64("_id")?)))
+    }
+
+    /// Whether a lost group may have committed a number that `list_loss_watermarks` does not cover.
+    pub(crate) async fn may_lack_old_numbers(&self) -> Result<bool, Cause> {
+        self.load_groups().await?;
+        Ok(self.consult_loss_watermarks(|old| !old.blind.is_empty()).await? || self.lacks_witness().await?)
     }
 
     /// As a transaction or as a retryable write.
@@ -262,6 +288,12 @@ impl Coordinator {
                 && !self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
     }
 
+    /// Whether it is its session's latest transaction, or was under way as one when a group was lost.
+    pub(super) async fn is_claimed_by_transaction(&self, id: TransactionId) -> Result<bool, Cause> {
+        Ok(self.consult_loss_watermarks(|old| old.claimed.get(&id.session) == Some(&id.number)).await?
+            || self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
+    }
+
     /// A reservation that has been left wide is only for writes, so its session's transactions go on.
     pub(super) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         self.is_old(id, &[ReservationState::Anchored]).await
@@ -272,10 +304,31 @@ impl Coordinator {
         let look_up = |old: &Highest| {
             (old.is_used(id), unreported.iter().any(|&state| old.reserved.covers(id, state)).then_some(old.reports_due))
         };
+        if self.is_blind(id.session).await? {
+            self.lacks_witness().await?;
+        }
         loop {
             match self.consult_loss_watermarks(look_up).await? {
                 (false, Some(due)) if self.now().instant < due => self.read_loss_watermarks_ahead(),
                 (is_used, due) => return Ok(is_used || due.is_some()),
+            }
+            self.sleep(REPORT_PAUSE).await;
+        }
+    }
+
+    /// Also true while this router has still to find out.
+    pub(super) fn may_lack_witness(&self) -> bool {
+        self.may_find(|old| old.lacks_witness)
+    }
+
+    /// Just after a loss, it gives the other routers time to report.
+    pub(super) async fn lacks_witness(&self) -> Result<bool, Cause> {
+        loop {
+            match self.consult_loss_watermarks(|old| old.lacks_witness.then_some(old.reports_due)).await? {
+                Some(due) if self.now().instant < due && self.has_seen_an_epoch_begin() => {
+                    self.read_loss_watermarks_ahead();
+                }
+                due => return Ok(due.is_some()),
             }
             self.sleep(REPORT_PAUSE).await;
         }
@@ -307,22 +360,29 @@ impl Coordinator {
 
     /// Also true while this router has still to find out.
     pub(crate) fn may_be_blind(&self, session: SessionId) -> bool {
+        self.may_find(|old| old.is_blind(session))
+    }
+
+    fn may_find(&self, look_up: impl FnOnce(&Highest) -> bool) -> bool {
         let listed_by = self.group_incarnations().successors_listed_by();
         listed_by > 0 && {
             let copy = lock(&self.process().loss_watermarks.copy);
-            copy.successors_listed_by < listed_by || copy.blind.contains(&ClaimReplica::bucket_of(session)[0])
+            copy.successors_listed_by < listed_by || look_up(&copy)
         }
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
-        self.consult_loss_watermarks(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
+        self.consult_loss_watermarks(|old| old.is_blind(session)).await
     }
 
-    /// Whether its bucket is blind, and no claim replica shows that it is new.
+    /// Whether its bucket is blind, and nothing shows that it is new. A claim since the loss does so only if every router
+    /// has reported, since it may be of an ID that had committed.
     pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
+        } else if self.lacks_witness().await? {
+            return Ok(self.first_commit_since_loss(id.session).await?.is_none_or(|first| id.number <= first));
         }
         let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
         self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await.map(|is_new| !is_new)
@@ -377,7 +437,8 @@ impl Coordinator {
             return Ok(());
         };
         let late_reports = self.read_counter(LATE_REPORTS).await?;
-        let mut old = Highest { successors_listed_by, late_reports, ..Highest::default() };
+        let lacks_witness = self.find_silent_witness().await?;
+        let mut old = Highest { successors_listed_by, late_reports, lacks_witness, ..Highest::default() };
         let mut ended = self.process().reports.ended_reservations();
         let note = async |document: Document| {
             if let Ok(page) = trusted(&document).get_binary("ended") {
@@ -387,7 +448,7 @@ impl Coordinator {
                 old.reserved.merge(reservations_in(page.bytes)?);
                 return Ok(());
             }
-            let page = page_in(&document)?;
+            let page = page_in(&document, "page")?;
             raise(&mut old.by_session, page.numbers);
             raise(&mut old.claimed, page.claimed);
             old.blind.extend(page.blind);
@@ -395,6 +456,16 @@ impl Coordinator {
         };
         let heeded = rawdoc! { "$or": [only_old(), { "ended": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
+        if !old.blind.is_empty() && Rule::HeedUsedNumbers.holds() {
+            let note = async |document: Document| {
+                let mut page = page_in(&document, "used")?;
+                page.numbers.retain(|&(session, _)| old.is_blind(session));
+                raise(&mut old.by_session, page.numbers);
+                Ok(())
+            };
+            let earlier = rawdoc! { "used": { "$exists": true }, "epoch": { "$lt": self.epochs().current().stored() } };
+            self.walk_catalog(SystemCollection::LossWatermarks, earlier, note).await?;
+        }
         old.reserved.narrow(ended);
         old.refused = self.read_refused_numbers().await?;
         old.own_anchored = old.reserved.anchored_by(self.router_id());
@@ -414,8 +485,12 @@ fn reservations_in(page: &[u8]) -> Result<Vec<(SessionId, Reservation)>, Cause> 
     decode(page).map_err(|_| unexpected_reply())
 }
 
-fn page_in(document: &Document) -> Result<Page, Cause> {
-    decode(trusted(document).get_binary("page")?.bytes).map_err(|_| unexpected_reply())
+fn page_of(numbers: Vec<(SessionId, u64)>) -> Binary {
+    Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) }
+}
+
+fn page_in(document: &Document, field: &str) -> Result<Page, Cause> {
+    decode(trusted(document).get_binary(field)?.bytes).map_err(|_| unexpected_reply())
 }
 
 fn raise(by_session: &mut BTreeMap<SessionId, u64>, numbers: Vec<(SessionId, u64)>) {

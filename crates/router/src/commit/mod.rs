@@ -14,12 +14,14 @@ mod freshness_probe;
 mod hold;
 mod in_doubt_after_loss;
 mod loss_watermarks;
+mod new_numbers;
 mod one_round;
 mod reports;
 mod reserved_at_loss;
 mod settle;
 mod status;
 mod token;
+mod witnesses;
 
 use waybill_protocol::{Attempt, GroupId};
 
@@ -33,11 +35,13 @@ pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
 use self::loss_watermarks::LossWatermarks;
+use self::new_numbers::NewNumbers;
 use self::reports::Reports;
 pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
 pub use self::token::RecoveryToken;
+use self::witnesses::Witness;
 use crate::handle::{handle, own_state};
 use crate::routing::Routing;
 use crate::runtime::Chores;
@@ -56,6 +60,8 @@ pub(crate) struct Shared {
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
     reports: Reports,
+    witness: Witness,
+    new_numbers: NewNumbers,
     holds: Holds,
     settled: Counter,
 }
@@ -70,6 +76,8 @@ enum Chore {
     LoadGroups,
     ReadLossWatermarks,
     SendReports,
+    BearWitness,
+    ReportNewNumbers,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),
@@ -95,6 +103,7 @@ impl Coordinator {
     pub(crate) fn keep_groups_current(&self) {
         self.start_chore(Chore::LoadGroups, async |worker| {
             worker.load_groups().await?;
+            worker.bear_witness();
             worker.read_loss_watermarks_ahead();
             Ok(())
         });

@@ -1,10 +1,12 @@
 //! What a router knows of some numbers, and must tell the catalog in case the groups that also know it are lost.
 //!
 //! It does so as soon as it can, and nobody waits for that; see `loss_watermarks` for what becomes of a report. It does not tell the
-//! claim replicas, where a late claim would change claim results. A router that dies first leaves nothing to tell such a number from an unused one.
+//! claim replicas, where a late claim would change claim results. A router that dies first leaves nothing to tell such a number from an unused one; see `witnesses`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use waybill_protocol::{Reservation, Rule, SessionId, TransactionId};
@@ -16,7 +18,7 @@ use crate::runtime::lock;
 
 /// About 75 MB. Further sessions go unreported, since their commands must be answered.
 const SESSIONS_MAX: usize = 1_000_000;
-const SESSIONS_PER_REPORT: usize = 10_000;
+pub(super) const SESSIONS_PER_REPORT: usize = 10_000;
 /// A busy session then takes a few bytes of the catalog for each second that its claim replicas are silent.
 const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
@@ -24,6 +26,7 @@ const REPORT_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Reports {
     /// Each session's highest number, and the epoch of its first, until the catalog has it.
     unreported: Mutex<BTreeMap<(Fact, SessionId), (u64, Epoch)>>,
+    has_overflowed: AtomicBool,
     /// Those that a loss found open.
     ended: Mutex<Vec<(SessionId, Reservation)>>,
     /// Held by the one task that is reporting.
@@ -44,7 +47,13 @@ impl Reports {
         if unreported.len() < SESSIONS_MAX || unreported.contains_key(&(fact, id.session)) {
             let (highest, _) = unreported.entry((fact, id.session)).or_insert((0, epoch));
             *highest = id.number.max(*highest);
+        } else {
+            self.has_overflowed.store(true, SeqCst);
         }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        !self.has_overflowed.load(SeqCst)
     }
 
     fn is_empty(&self) -> bool {

@@ -4,16 +4,22 @@
 //! that do not exist yet: the ID is written to the catalog before the list of groups is read, and a new group is listed
 //! before it is given those IDs. Until then it has nothing to vote on, or if it replaces a lost one, routers check for it.
 //! Such a *fence* lasts as long as the promise, which is for good. So it is one bit, as in the groups' own ledgers.
+//!
+//! A fence is no proof, since a group that is listed just before it may have committed the ID. `prove_abort` alone decides that
+//! none has, after the last listing, and keeps that as a second bit. Only that bit outlasts the loss of a group.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
+use bson::raw::CString;
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawBsonRef, RawDocumentBuf, rawdoc};
-use waybill_catalog::SystemCollection;
+use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Decision, Document, GroupId, SessionId, TransactionId, Vote, decode, encode, request};
+use waybill_protocol::{
+    Decision, Document, GroupId, GroupIncarnation, Rule, SessionId, TransactionId, Vote, decode, encode, request,
+};
 
 use super::Coordinator;
 use super::token::RecoveryToken;
@@ -22,6 +28,9 @@ use crate::error::{Cause, Result, is_outage, unexpected_reply};
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
 pub(super) const FENCED: &str = "the status of its number has been asked for";
+/// Fields of a document of fences, each with a bit for each number.
+const PROVEN: &str = "aborted";
+const UNKNOWN: &str = "unknown";
 const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
@@ -43,12 +52,22 @@ pub enum Sought {
 }
 
 /// What some groups have shown of an ID.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Shown {
     Nothing,
     /// A retryable write, which was not sought.
     OnlyWrite,
     Commit,
+}
+
+/// Why the outcome of an ID is unknown.
+enum Doubt {
+    /// Its number is old, or it has been called unknown.
+    Recorded,
+    /// Its claim replicas have been lost.
+    Blind,
+    /// A router that may have let it write without a claim has not been heard from.
+    Unwitnessed,
 }
 
 impl Coordinator {
@@ -91,20 +110,49 @@ impl Coordinator {
                 return Ok(has_committed);
             }
         }
+        Ok(!self.prove_abort(id, sought).await?)
+    }
+
+    /// False if it has committed. It fails if a lost group may have committed it.
+    async fn prove_abort(&self, id: TransactionId, sought: Sought) -> Result<bool, Cause> {
         // The groups known already come first, so that a commit is found even while the catalog elects.
-        let known = self.directory().groups();
-        let group_incarnation_of = |group| (group, self.group_incarnations().of(group));
-        let asked: Vec<_> = known.iter().copied().map(group_incarnation_of).collect();
-        let shown = self.canvass(id, &known, false, sought).await?;
-        if shown == Shown::Commit {
-            return Ok(true);
+        let (mut asked, mut listed) = (Vec::new(), Vec::new());
+        let mut shown = self.canvass_unasked(id, &mut asked, sought).await?;
+        if shown != Shown::Commit && Rule::JudgeAfterListing.holds() {
+            listed = self.load_groups().await?;
+            shown = shown.max(self.canvass_unasked(id, &mut asked, sought).await?);
         }
-        self.check_outcome_known(id, &known).await?;
+        if shown == Shown::Commit {
+            return Ok(false);
+        }
+        self.check_outcome_known(id).await?;
         self.add_fence(id, shown).await?;
-        self.load_groups().await?;
-        let listed = self.directory().groups().into_iter();
-        let unasked: Vec<_> = listed.filter(|&group| !asked.contains(&group_incarnation_of(group))).collect();
-        Ok(self.canvass(id, &unasked, false, sought).await? == Shown::Commit)
+        let (judged, relisted) = (asked.len(), self.load_groups().await?);
+        shown = shown.max(self.canvass_unasked(id, &mut asked, sought).await?);
+        // A loss since then hides nothing, if the group that was lost had refused the ID.
+        let losses = |all: &[GroupEntry], group| all.iter().find(|it| it.id == group).map(|it| it.losses);
+        let hides_nothing =
+            |&(group, _): &_| losses(&relisted, group) == Some(losses(&listed, group).map_or(0, |it| it + 1));
+        if shown != Shown::Commit && !asked[judged..].iter().all(hides_nothing) && Rule::JudgeAfterListing.holds() {
+            self.check_outcome_known(id).await?;
+        }
+        if shown == Shown::Nothing {
+            self.set_fence_bit(id, PROVEN).await?;
+        }
+        Ok(shown != Shown::Commit)
+    }
+
+    async fn canvass_unasked(
+        &self,
+        id: TransactionId,
+        asked: &mut Vec<(GroupId, Option<GroupIncarnation>)>,
+        sought: Sought,
+    ) -> Result<Shown, Cause> {
+        let known = self.directory().groups().into_iter().map(|group| (group, self.group_incarnations().of(group)));
+        let unasked: Vec<_> = known.filter(|it| !asked.contains(it)).collect();
+        let groups: Vec<_> = unasked.iter().map(|&(group, _)| group).collect();
+        asked.extend(unasked);
+        self.canvass(id, &groups, false, sought).await
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
@@ -177,40 +225,51 @@ impl Coordinator {
 
     /// For an ID that no group has committed. A claim replica that has lost its rows takes any later claim for the ID's first use, so an
     /// outcome that is unknown for want of claim replicas is marked, and stays so.
-    async fn check_outcome_known(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
-        if Box::pin(self.may_have_run_before_loss(id)).await? || Box::pin(self.was_reported_late(id)).await? {
-            return if self.is_known_aborted(id, groups).await? { Ok(()) } else { Err(lost_outcome()) };
-        } else if !self.is_blind(id.session).await? || self.was_called_aborted(id).await? {
-            return Ok(());
-        } else if !self.has_fence_bit(id, "unknown").await? {
-            if !Box::pin(self.may_precede_loss_of_claim_replicas(id)).await?
-                || self.is_known_aborted(id, groups).await?
-            {
-                return Ok(());
-            }
-            let (filter, bit) = fence_of(id);
-            let mark = rawdoc! { "$bit": { "numbers": { "or": 0_i64 }, "unknown": { "or": bit } } };
-            self.upsert_in_catalog(SystemCollection::Fences, filter, mark).await?;
+    async fn check_outcome_known(&self, id: TransactionId) -> Result<(), Cause> {
+        match self.doubt_about(id).await? {
+            None => return Ok(()),
+            Some(Doubt::Blind) => self.set_fence_bit(id, UNKNOWN).await?,
+            Some(Doubt::Recorded | Doubt::Unwitnessed) => {}
         }
         Err(lost_outcome())
     }
 
-    /// Whether it has been called so before, or one of the groups that its commit needed has refused it.
-    async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
-        let mut calls = self.call_each(groups, |_| request::HasVetoed(id));
+    /// Why a lost group may have committed an ID that no other has, by the losses that this router knows of. It stores nothing.
+    async fn doubt_about(&self, id: TransactionId) -> Result<Option<Doubt>, Cause> {
+        let doubt = if Box::pin(self.may_have_run_before_loss(id)).await?
+            || self.is_blind(id.session).await? && self.has_fence_bit(id, UNKNOWN).await?
+        {
+            Doubt::Recorded
+        } else if Box::pin(self.may_precede_loss_of_claim_replicas(id)).await? {
+            Doubt::Blind
+        } else if Box::pin(self.may_be_unreported_write(id)).await? {
+            Doubt::Unwitnessed
+        // Last, since a router reports before it says that it has no more to report.
+        } else if Box::pin(self.was_reported_late(id)).await? {
+            Doubt::Recorded
+        } else {
+            return Ok(None);
+        };
+        Ok((!self.is_known_aborted(id).await?).then_some(doubt))
+    }
+
+    /// Whether that has been proven before, or one of the groups that its commit needed has refused it.
+    async fn is_known_aborted(&self, id: TransactionId) -> Result<bool, Cause> {
+        let mut calls = self.call_each(&self.directory().groups(), |_| request::HasVetoed(id));
         while let Some((group, answer)) = calls.next().await {
             if answer? && !self.group_incarnations().is_successor(group) {
                 return Ok(true);
             }
         }
-        self.was_called_aborted(id).await
+        self.has_own_fence_bit(id, if Rule::FenceIsNoProof.holds() { PROVEN } else { "numbers" }).await
     }
 
-    pub(crate) async fn was_called_aborted(&self, id: TransactionId) -> Result<bool, Cause> {
-        Ok(self.is_fenced(id).await? && !self.has_fence_bit(id, "written").await?)
+    /// For a fenced ID that every group has refused: whether settling it would say "aborted".
+    pub(crate) async fn is_beyond_doubt(&self, id: TransactionId) -> Result<bool, Cause> {
+        Ok(self.doubt_about(id).await?.is_none())
     }
 
-    /// One beside a write only stops transactions. It must not have the ID called aborted once that write's group is lost.
+    /// One beside a write only stops transactions.
     async fn add_fence(&self, id: TransactionId, shown: Shown) -> Result<(), Cause> {
         let (filter, bit) = fence_of(id);
         let change = match shown {
@@ -218,6 +277,14 @@ impl Coordinator {
             _ => rawdoc! { "$bit": { "numbers": { "or": bit } } },
         };
         self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+    }
+
+    /// It fences nothing.
+    pub(super) async fn set_fence_bit(&self, id: TransactionId, field: &str) -> Result<(), Cause> {
+        let (filter, bit) = fence_of(id);
+        let field = CString::try_from(field)?;
+        let mark = rawdoc! { "$bit": { "numbers": { "or": 0_i64 }, (field): { "or": bit } } };
+        self.upsert_in_catalog(SystemCollection::Fences, filter, mark).await
     }
 
     /// Only a session's highest matters, so that is kept beside its first fences; see `loss_watermarks`.
@@ -248,15 +315,18 @@ impl Coordinator {
     }
 
     async fn has_fence_bit(&self, id: TransactionId, field: &str) -> Result<bool, Cause> {
-        for session in [id.session, id.session.anyones()] {
-            let (filter, bit) = fence_of(TransactionId { session, ..id });
-            for fences in Box::pin(self.read_catalog(SystemCollection::Fences, filter)).await? {
-                if trusted(&fences).get(field)?.and_then(RawBsonRef::as_i64).is_some_and(|bits| bits & bit != 0) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+        Ok(self.has_own_fence_bit(id, field).await?
+            || self.has_own_fence_bit(TransactionId { session: id.session.anyones(), ..id }, field).await?)
+    }
+
+    pub(super) async fn has_own_fence_bit(&self, id: TransactionId, field: &str) -> Result<bool, Cause> {
+        Ok(self.read_beside_fence(id, field).await?.is_some_and(|bits| bits & fence_of(id).1 != 0))
+    }
+
+    pub(super) async fn read_beside_fence(&self, id: TransactionId, field: &str) -> Result<Option<i64>, Cause> {
+        let found = Box::pin(self.read_catalog(SystemCollection::Fences, fence_of(id).0)).await?;
+        let Some(fences) = found.first() else { return Ok(None) };
+        Ok(trusted(fences).get(field)?.and_then(RawBsonRef::as_i64))
     }
 
     /// Makes a new group refuse every ID that was reported aborted before it was listed.
@@ -293,7 +363,7 @@ fn first_id_in(fences: &Document) -> Result<TransactionId, Cause> {
 }
 
 /// The filter that finds its document, and its bit there.
-fn fence_of(id: TransactionId) -> (RawDocumentBuf, i64) {
+pub(super) fn fence_of(id: TransactionId) -> (RawDocumentBuf, i64) {
     let place = id.number % FENCES_PER_DOCUMENT;
     let first = TransactionId { number: id.number - place, ..id };
     (rawdoc! { "_id": Binary { subtype: BinarySubtype::Generic, bytes: encode(&first) } }, 1 << place)

@@ -72,7 +72,15 @@ impl Operation {
             unreachable!("a request comes back as the kind that it was sent as")
         };
         if let WriteScope::Transaction { snapshot, .. } = write.scope {
-            self.check_epoch(written.refreshed_to.unwrap_or(snapshot))?;
+            let time = written.refreshed_to.unwrap_or(snapshot);
+            // A first statement that names no time has been shown nothing yet, and so may as well have come after the loss.
+            if self.worker.may_be_successor_since(group, route.entry().id, time)
+                && !self.is_snapshot_unused()
+                && Rule::CheckWritesSnapshot.holds()
+            {
+                rarely(|| self.worker.check_listed_at(group, time)).await?;
+            }
+            self.check_epoch(time)?;
         }
         Ok((write, written))
     }

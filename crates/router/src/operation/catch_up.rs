@@ -50,6 +50,10 @@ impl Operation {
         }
     }
 
+    pub(super) fn is_snapshot_unused(&self) -> bool {
+        self.hearing().is_some_and(|(hearing, _)| hearing.is_snapshot_unused)
+    }
+
     pub(crate) fn note_snapshot_used(&mut self) {
         if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
             hearing.is_snapshot_unused = false;

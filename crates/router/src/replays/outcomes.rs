@@ -330,7 +330,7 @@ pub(crate) fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
     rawdoc! { "session": binary(&session.0), "first": *first as i64, "bits": binary(bits), "written": binary(written) }
 }
 
-pub(super) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
+pub(crate) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
     let blocks = trusted(document).get_array("blocks")?.into_iter();
     blocks.map(|block| block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)).collect()
 }

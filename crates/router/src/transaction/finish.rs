@@ -213,6 +213,10 @@ impl Transactions {
                 true => worker.claim_to_commit(id, attempt, transaction.is_contended(), &transaction.groups()).await,
                 false => Ok(()),
             };
+            let leave = match leave {
+                Ok(()) => worker.witness_commit(id, transaction.claimed_in).await.map_err(Abort::from),
+                refused => refused,
+            };
             match leave {
                 Ok(()) => worker.commit(transaction, Vec::new(), report),
                 Err(abort) => {

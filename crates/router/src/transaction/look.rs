@@ -21,26 +21,38 @@ impl Transactions {
     }
 
     async fn look(&self, id: TransactionId) -> Result<Status, Cause> {
-        // Before the groups are listed, since one that is listed later refuses whatever has been fenced.
-        let is_fenced = self.was_called_aborted(id).await?;
-        self.load_groups().await?;
-        let groups = self.directory().groups();
-        let (mut calls, mut is_refused, mut missing) = (self.call_each(&groups, |_| request::Look(id)), true, None);
-        while let Some((_, answer)) = calls.next().await {
-            match answer {
-                Ok(Glimpse::Committed) => return Ok(Status::Committed),
-                Ok(glimpse) => is_refused &= glimpse == Glimpse::Refused,
-                Err(cause) => missing = Some(cause),
-            }
+        // The groups known already come first, so that a commit is found even while the catalog elects.
+        if self.look_in_groups(id).await? == Glimpse::Committed {
+            return Ok(Status::Committed);
         }
-        missing.map_or(Ok(()), Err)?;
-        if is_fenced && is_refused {
+        // Before the groups are listed, since one that is listed later refuses whatever has been fenced.
+        let is_fenced = self.is_fenced(id).await?;
+        self.load_groups().await?;
+        let glimpse = self.look_in_groups(id).await?;
+        if glimpse == Glimpse::Committed {
+            Ok(Status::Committed)
+        } else if is_fenced && glimpse == Glimpse::Refused && self.is_beyond_doubt(id).await? {
             Ok(Status::Aborted)
         } else if self.may_precede_loss(id).await? {
             Err(lost_outcome())
         } else {
             Ok(Status::Unsettled)
         }
+    }
+
+    /// It is `Committed` if any says so, and `Refused` if all do.
+    async fn look_in_groups(&self, id: TransactionId) -> Result<Glimpse, Cause> {
+        let mut calls = self.call_each(&self.directory().groups(), |_| request::Look(id));
+        let (mut glimpse, mut missing) = (Glimpse::Refused, None);
+        while let Some((_, answer)) = calls.next().await {
+            match answer {
+                Ok(Glimpse::Committed) => return Ok(Glimpse::Committed),
+                Ok(Glimpse::Refused) => {}
+                Ok(_) => glimpse = Glimpse::Undecided,
+                Err(cause) => missing = Some(cause),
+            }
+        }
+        missing.map_or(Ok(glimpse), Err)
     }
 
     /// Settles the transaction if it is still open.

@@ -16,6 +16,8 @@ use super::missing::keep_best;
 use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
 use crate::operation::Operation;
 
+const BARS_AT_ONCE: usize = 10_000;
+
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
     pub(crate) async fn loss_watermark(&self) -> Result<Option<TransactionId>, Cause> {
@@ -23,6 +25,26 @@ impl Operation {
             Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
             None => Ok(None),
         }
+    }
+
+    /// Comes before a backup puts back what a lost group held, and with it the effects of these numbers. The groups are told too,
+    /// since a router may be slow to hear. Those that are old already keep whatever receipts they have left.
+    pub(crate) async fn make_old(&self, highest: Vec<TransactionId>) -> Result<(), Cause> {
+        self.worker.load_groups().await?;
+        if !self.worker.group_incarnations().has_successors() {
+            return Err(Cause::new(Code::IllegalOperation, "this cluster has not accepted the loss of any group"));
+        }
+        let mut unheard = Vec::new();
+        for id in highest {
+            if !self.worker.may_precede_loss(id).await? {
+                unheard.push(id);
+            }
+        }
+        for ids in unheard.chunks(BARS_AT_ONCE) {
+            self.worker.bar_everywhere(ids).await?;
+            self.worker.add_old_numbers(ids).await?;
+        }
+        Ok(())
     }
 
     /// The receipts of these statements, from the first on, for as long as each has one. It fails if the first has none.

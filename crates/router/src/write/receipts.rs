@@ -98,14 +98,18 @@ impl Writes {
     async fn publish_expired(&self) -> Result<(), Cause> {
         for donor in self.listed_groups().await? {
             let publish = async |ids: Vec<TransactionId>| {
-                let bar =
-                    async |groups: &[GroupId]| self.call_each(groups, |_| request::BarExpired(ids.clone())).all().await;
-                self.tell_every_group(bar).await?;
+                self.bar_everywhere(&ids).await?;
                 self.call(donor, request::NotePublished(ids), None).await.map(drop)
             };
             self.walk_expired(donor, true, publish, None).await?;
         }
         Ok(())
+    }
+
+    /// No group will run a write with one of these numbers, or with a lower one of its session.
+    pub(super) async fn bar_everywhere(&self, ids: &[TransactionId]) -> Result<(), Cause> {
+        let bar = async |groups: &[GroupId]| self.call_each(groups, |_| request::BarExpired(ids.to_vec())).all().await;
+        self.tell_every_group(bar).await
     }
 
     /// For a group that is listed, and takes no data yet. A session passes from live to idle, so the live go first.

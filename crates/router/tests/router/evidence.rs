@@ -34,7 +34,9 @@ fn a_write_that_only_its_router_and_a_lost_group_knew_of_is_not_called_aborted()
         cluster.heal();
         assert_eq!(send(&mut cluster, 2, id(1), 2).unwrap_err().cause.code, Code::OutcomeUnknown);
         assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown), "{router}, {dies}");
-        assert_eq!(status_or_code(&mut cluster, 2, TransactionId { number: 2, ..id(1) }), Ok(Status::Aborted));
+        // A router that has died cannot say that it sent no other.
+        let unsent = if dies { Err(Code::OutcomeUnknown) } else { Ok(Status::Aborted) };
+        assert_eq!(status_or_code(&mut cluster, 2, TransactionId { number: 2, ..id(1) }), unsent);
     }
 }
 
@@ -114,12 +116,10 @@ fn status_after_a_silent_loss(is_write: bool) -> Result<Status, Code> {
     status_or_code(&mut cluster, 2, id(1))
 }
 
-/// Open: journal/bugs/lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
+/// Nothing that is left differs.
 #[test]
-#[should_panic(expected = "the write is called aborted")]
-fn a_write_whose_router_died_too_is_told_from_a_transaction_that_never_ran() {
-    assert_eq!(status_after_a_silent_loss(false), Ok(Status::Aborted));
-    assert_ne!(status_after_a_silent_loss(true), Ok(Status::Aborted), "the write is called aborted");
+fn a_write_whose_router_died_too_is_as_unknown_as_a_transaction_that_never_ran() {
+    assert_eq!([false, true].map(status_after_a_silent_loss), [Err(Code::OutcomeUnknown); 2]);
 }
 
 /// The only group is lost with router 0, while the catalog elects. Then router 2 is sent a first statement.
@@ -140,10 +140,8 @@ fn status_of_a_transaction_after_a_silent_loss(had_committed: bool) -> Result<St
     status_or_code(&mut cluster, 1, id(1))
 }
 
-/// Open: journal/bugs/lost-groups/bug-id_used_again_after_a_loss_is_called_aborted.md. Nothing that is left differs.
+/// Nothing that is left differs.
 #[test]
-#[should_panic(expected = "the commit is called aborted")]
-fn an_id_that_is_used_again_before_anyone_asks_is_told_from_a_new_one() {
-    assert_eq!(status_of_a_transaction_after_a_silent_loss(false), Ok(Status::Aborted));
-    assert_ne!(status_of_a_transaction_after_a_silent_loss(true), Ok(Status::Aborted), "the commit is called aborted");
+fn an_id_that_is_used_again_after_its_router_died_too_is_as_unknown_as_a_new_one() {
+    assert_eq!([false, true].map(status_of_a_transaction_after_a_silent_loss), [Err(Code::OutcomeUnknown); 2]);
 }

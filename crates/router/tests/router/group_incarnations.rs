@@ -414,7 +414,8 @@ fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_i
     cluster.pass(3000);
     let committed = [1, 2].map(|session| {
         let document = rawdoc! { "_id": 10 + session, "site": 2, "count": session };
-        cluster.write_in(0, id(session as u32), vec![insert(document)]).unwrap();
+        let written = cluster.write_in(0, id(session as u32), vec![insert(document)]);
+        assert_eq!(written.err().map(|it| it.cause.code), (session == 1).then_some(Code::SnapshotUnavailable));
         cluster.commit(0, id(session as u32), None).is_ok()
     });
     assert_eq!(committed, [false, true]);

@@ -1039,7 +1039,7 @@ fn numbered(session: u32, number: u64) -> TransactionId {
 /// Of a cluster's only group, or of two in three when the third has heard no claim.
 #[test]
 fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_aborted() {
-    for lost in [&[G0][..], &[G2, G1]] {
+    for (lost, has_reported) in [(&[G0][..], true), (&[G2, G1], true), (&[G0], false), (&[G2, G1], false)] {
         let mut cluster = if lost.len() == 1 { Cluster::new(1) } else { Cluster::with_stock() };
         let is_unheard =
             move |to, it: &Request| !lost.contains(&to) && matches!(it, Request::Commit(CommitRequest::Claim(_)));
@@ -1048,12 +1048,15 @@ fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_
         cluster.commit(0, numbered(1, 5), None).unwrap();
         assert_eq!(cluster.status(1, id(2)), Status::Aborted);
         cluster.heal();
+        (!has_reported).then(|| cluster.restart_router(0));
         lost.iter().for_each(|&group| cluster.form_again(group));
         lost.iter().for_each(|&group| accept_loss_of(&mut cluster, group));
 
         // A late first statement, a gap, and then one that commits.
+        has_reported.then(|| cluster.run(0, async |it| it.worker.deregister().await).unwrap());
         cluster.restart_router(0);
-        for number in [3, 7, 8, 9, 11] {
+        assert_eq!(cluster.write_in(0, numbered(1, 3), vec![insert(rawdoc! { "site": 2 })]).is_err(), has_reported);
+        for number in [7, 8, 9, 11] {
             begin(&mut cluster, numbered(1, number));
             if number == 9 {
                 cluster.commit(0, numbered(1, number), None).unwrap();
@@ -1062,10 +1065,12 @@ fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_
         begin(&mut cluster, id(3));
         cluster.add_group(3);
         let [unknown, aborted] = [Err(Code::OutcomeUnknown), Ok(Status::Aborted)];
+        // A router that has not reported may have committed these before the loss.
+        let begun = if has_reported { aborted } else { unknown };
         for router in [1, 2] {
             let statuses = [5, 7, 8, 9, 10, 11, 12].map(|it| status_or_code(&mut cluster, router, numbered(1, it)));
-            assert_eq!(statuses, [unknown, aborted, aborted, Ok(Status::Committed), aborted, aborted, aborted]);
-            assert_eq!([2, 3].map(|session| status_or_code(&mut cluster, router, id(session))), [aborted; 2]);
+            assert_eq!(statuses, [unknown, begun, begun, Ok(Status::Committed), aborted, aborted, aborted]);
+            assert_eq!([2, 3].map(|session| status_or_code(&mut cluster, router, id(session))), [aborted, begun]);
         }
         assert_eq!(cluster.commit(2, numbered(1, 5), Some(token)).unwrap_err().cause.code, Code::OutcomeUnknown);
     }

@@ -56,5 +56,6 @@ mod transactions;
 mod users;
 mod view_holders;
 mod wide;
+mod witnesses;
 mod wrecks;
 mod writes;

@@ -34,6 +34,9 @@ fn switching_off_any_rule_for_losses_is_caught() {
                 epochs::an_id_that_lost_claim_replicas_have_let_commit_is_not_run_again_or_called_aborted
             }
             Rule::ReportRefusals => crate::compound_losses::nor_does_one_that_a_router_which_is_left_has_refused,
+            Rule::FenceIsNoProof => {
+                crate::witnesses::a_commit_in_a_group_that_was_added_during_its_status_is_never_called_aborted
+            }
             Rule::RecordReservations => crate::reservations::a_number_that_format_30_reserved_counts_as_used,
             Rule::CarryReservations => crate::reservations::reservations_follow_their_claim_replicas,
             Rule::MarkContested => crate::anchors::a_rival_stops_a_commit_whose_anchor_does_not_vote,

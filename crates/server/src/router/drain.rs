@@ -3,17 +3,18 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use waybill_router::Router;
+use waybill_router::{Router, Worker};
 use waybill_wire::{Leaving, Service};
 
 use super::Workers;
-use super::visits::Mail;
+use super::visits::{Mail, run_task};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// After this long with no command, the clients that are still connected are only watching.
 const QUIET: Duration = Duration::from_secs(1);
 /// The end of the drain, for clients that know no other router. Their new commands wait this long at most.
 const CLOSING: Duration = Duration::from_secs(2);
+const DEREGISTER_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Drain {
     pub router: Router,
@@ -34,6 +35,14 @@ impl Drain {
         if !self.await_quiet(started + limit, 2 * CHECK_EVERY, false) {
             let transactions = self.router.stats().open_transactions;
             tracing::warn!(transactions, "out of time; commands and transactions that have not ended are cut off");
+        }
+    }
+
+    /// Tells the catalog what only this router knows, so that the loss of a group need not leave outcomes unknown.
+    pub(super) fn deregister(&self) {
+        let task = async |worker: Worker| worker.deregister().await.is_ok();
+        if self.workers.started().first().and_then(|worker| run_task(worker, DEREGISTER_WAIT, task)) != Some(true) {
+            tracing::info!("the catalog did not answer, so this router will count as one that has died");
         }
     }
 

@@ -189,6 +189,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         if signal == signal_hook::consts::SIGTERM {
             drain.run(Duration::from_secs(control.obeyed().settings.drain_s));
         }
+        drain.deregister();
         traffic.slow_log.close_second();
         audit.close();
         tracing::info!("stopped");

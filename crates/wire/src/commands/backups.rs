@@ -143,10 +143,14 @@ pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation
 }
 
 /// `{restoreOutcomes: [...]}` keeps what `listOutcomes` gave. `unknown` says that the backup of `backupTime` had nothing of the kind.
+/// With `lost: true` it keeps none, and only sees that their numbers never run again in a cluster that has lost a group.
 pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (documents, are_unknown) = (call.subject()?, call.arguments.flag("unknown")?);
-    let backup = call.arguments.optional("backupTime")?;
+    let (backup, are_lost) = (call.arguments.optional("backupTime")?, call.arguments.flag("lost")?);
     call.finish_arguments()?;
+    if are_lost {
+        return operation.restore_lost_outcomes(documents).await;
+    }
     operation.restore_outcomes(documents).await?;
     if are_unknown { operation.set_outcomes_unknown(true, backup).await } else { Ok(()) }
 }
