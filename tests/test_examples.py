@@ -1,6 +1,7 @@
 """Each language's pallet move, and what mongosh's helpers make of the cluster. `make test-tools` installs the drivers."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -68,3 +69,45 @@ def test_the_shells_helpers_work(cluster, db, tmp_path):
     outputs = run("node", [*MONGOSH, cluster.uri + db.name, "--eval", script], tmp_path).split("=====")
     for (helper, expected), output in zip(helpers.items(), outputs[:-1], strict=True):
         assert expected in output, f"{helper} gave {output}"
+
+
+UNSENT_IN_NODE = """
+const client = new (require("mongodb").MongoClient)(process.argv[1]);
+const save = async (session) => console.log(session.id.id.toString("hex"), String(RECIPE));
+const twice = async () => { for (const _ of [1, 2]) await client.withSession((session) => session.withTransaction(save)); };
+client.connect().then(twice).then(() => client.close());
+"""
+UNSENT_IN_PYTHON = """
+import sys, pymongo
+client = pymongo.MongoClient(sys.argv[1])
+client.admin.command("ping")
+for _ in range(2):
+    with client.start_session() as session:
+        session.with_transaction(lambda session: print(session.session_id["id"].hex(), RECIPE))
+"""
+UNSENT_IN_JAVA = """
+class Unsent {
+    public static void main(String[] arguments) {
+        try (var client = com.mongodb.client.MongoClients.create(arguments[0])) {
+            for (int run = 0; run < 2; run++) {
+                try (var session = client.startSession()) {
+                    System.out.println(session.withTransaction(() -> session.getServerSession().getIdentifier() + " " + RECIPE));
+                }
+            }
+        }
+    }
+}
+"""
+
+
+@pytest.mark.parametrize("language", ["Node", "Python", "Java"])
+def test_a_transaction_that_sends_nothing_does_not_share_its_id_with_the_next(cluster, language, tmp_path):
+    recipe = re.search(rf"^\| \[{language}\].*`([^`]+)` \|$", (EXAMPLES / "README.md").read_text(), re.MULTILINE)[1]
+    (tmp_path / "Unsent.java").write_text(UNSENT_IN_JAVA.replace("RECIPE", recipe))
+    directory, command = {
+        "Node": ("node", ["node", "-e", UNSENT_IN_NODE.replace("RECIPE", recipe)]),
+        "Python": (".", [sys.executable, "-c", UNSENT_IN_PYTHON.replace("RECIPE", recipe)]),
+        "Java": ("java", ["java", "-cp", "target/dependency/*", tmp_path / "Unsent.java"]),
+    }[language]
+    first, second = run(directory, [*command, cluster.uri], tmp_path).splitlines()
+    assert first != second

@@ -23,8 +23,10 @@ await Stock.insertMany([{ _id: "oslo", crates: 40 }, { _id: "riga", crates: 0 }]
 await Invoice.create({ _id: "INV-1" });
 
 // A transaction's ID is its session's ID and a number. The driver keeps the number in two parts until it sends a command.
+// If it sent none, it would give the number to another transaction, so this joins them as a command does.
 function idOf(session) {
-  const number = session.serverSession.txnNumber + session.txnNumberIncrement;
+  const number = (session.serverSession.txnNumber += session.txnNumberIncrement);
+  session.txnNumberIncrement = 0;
   return { sessionId: session.id, transactionNumber: mongoose.mongo.Long.fromNumber(number) };
 }
 

@@ -15,7 +15,9 @@ example.invoices.insertOne({ _id: "INV-1", cents: 0 });
 
 function move() {
   // A transaction's ID is its session's ID and a number, which the shell keeps in the driver's session inside its own.
-  const number = session._session.serverSession.txnNumber + session._session.txnNumberIncrement;
+  // Joining its two parts, as a command does, keeps the driver from using it again if no command is sent.
+  const number = (session._session.serverSession.txnNumber += session._session.txnNumberIncrement);
+  session._session.txnNumberIncrement = 0;
   const pallet = example.pallets.findOneAndUpdate({ _id: "P-7" }, { $set: { warehouse: "riga" } });
   example.stock.updateOne({ _id: pallet.warehouse }, { $inc: { crates: -pallet.crates } });
   example.stock.updateOne({ _id: "riga" }, { $inc: { crates: pallet.crates } });
