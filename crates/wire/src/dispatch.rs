@@ -266,7 +266,10 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         }
     }
     match command.handler {
-        Handler::Direct(handler) => audited(Change::of(command, call), handler(call)).await,
+        Handler::Direct(handler) => {
+            check_direct(command, context.mode)?;
+            audited(Change::of(command, call), handler(call)).await
+        }
         Handler::Operation(handler) => {
             if !matches!(context.mode, Mode::Transaction { start: false, .. }) {
                 // A `getMore`'s is how long to wait for more, and is no reason to fail.
@@ -311,4 +314,15 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// Such a command is no statement, so it cannot begin a transaction, and what it changed would outlast an abort.
+fn check_direct(command: &Command, mode: Mode) -> Result<(), Error> {
+    let Mode::Transaction { start, .. } = mode else { return Ok(()) };
+    let may_come_within = command.kind != Kind::Other
+        || matches!(command.name, "killCursors" | "transactionStatus" | "ping" | "buildInfo");
+    if command.kind == Kind::EndTransaction || may_come_within && !start {
+        return Ok(());
+    }
+    Err(crate::options::not_in_transaction(command.name))
 }

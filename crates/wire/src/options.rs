@@ -163,8 +163,7 @@ impl<'a> Options<'a> {
 
     fn check_statement(&self, name: &str, kind: Kind, is_first: bool) -> Result<()> {
         if !matches!(kind, Kind::Read | Kind::Write) && !matches!(name, "create" | "createIndexes") {
-            let message = format!("Cannot run '{name}' in a multi-document transaction.");
-            return Err(Error::new(Code::OperationNotSupportedInTransaction, message));
+            return Err(not_in_transaction(name));
         }
         if self.write_concern.is_some() {
             return Err(invalid("writeConcern is not allowed within a multi-statement transaction"));
@@ -262,6 +261,11 @@ impl<'a> WriteConcern<'a> {
         fields.finish()?;
         Ok(concern)
     }
+}
+
+pub(crate) fn not_in_transaction(name: &str) -> Error {
+    let message = format!("Cannot run '{name}' in a multi-document transaction.");
+    Error::new(Code::OperationNotSupportedInTransaction, message)
 }
 
 fn invalid(message: impl Into<String>) -> Error {

@@ -38,6 +38,10 @@ pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Re
 
 pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let updates = call.batch("updates")?;
+    if call.database == super::CONFIG_DATABASE && call.options.transaction(call.name).is_ok() {
+        let message = "Cannot write to the config database in a multi-document transaction.";
+        return Err(Error::new(Code::OperationNotSupportedInTransaction, message).into());
+    }
     if call.database == super::CONFIG_DATABASE && call.subject::<&str>()? == "settings" {
         return Box::pin(super::balancing::update_settings(call, operation, &updates)).await;
     }
