@@ -7,10 +7,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::Groups;
-use waybill_protocol::{ClaimReplica, Glimpse, GroupId, TransactionId, request};
+use waybill_protocol::{ClaimReplica, Glimpse, GroupId, SessionId, TransactionId, request};
 
 use super::Coordinator;
 use super::status::{Shown, Sought};
+use crate::runtime::Calls;
 
 const PATIENCE: Duration = Duration::from_millis(100);
 
@@ -27,14 +28,19 @@ impl Coordinator {
         self.until(self.now().instant + PATIENCE, search).await == Some(true)
     }
 
-    /// A claim replica knows only that of its session's latest transaction.
-    async fn find_anchor(&self, id: TransactionId) -> Option<GroupId> {
+    /// From those of the session's claim replicas that are not silent.
+    pub(super) fn fetch_claims(&self, session: SessionId) -> Calls<'_, request::FetchClaims> {
         let placement = self.process().claim_placement.get();
-        let places = ClaimReplica::bucket_of(id.session).into_iter().flat_map(|it| placement.places_of(it));
+        let places = ClaimReplica::bucket_of(session).into_iter().flat_map(|it| placement.places_of(it));
         let mut places: Groups = places.filter(|&group| !self.is_silent(group)).collect();
         places.sort();
         places.dedup();
-        let mut calls = self.call_each(&places, |_| request::FetchClaims(id.session));
+        self.call_each(&places, |_| request::FetchClaims(session))
+    }
+
+    /// A claim replica knows only that of its session's latest transaction.
+    async fn find_anchor(&self, id: TransactionId) -> Option<GroupId> {
+        let mut calls = self.fetch_claims(id.session);
         while let Some((_, rows)) = calls.next().await {
             let mut rows = rows.into_iter().flatten().filter(|row| row.number() == id.number);
             if let Some((_, anchor)) = rows.find_map(|row| row.anchor()) {

@@ -9,6 +9,7 @@ mod canvass;
 mod claim;
 mod claim_replicas;
 mod commit_search;
+mod ended_sessions;
 mod epochs;
 mod freshness_probe;
 mod hold;

@@ -169,7 +169,9 @@ pub(super) async fn refresh_sessions(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn end_sessions(call: &mut Call<'_>) -> Result<()> {
     let given: Vec<SessionId> = call.subject()?;
     call.finish_arguments()?;
-    call.worker().end_sessions(&given.into_iter().map(|id| call.connection.own_session(id)).collect::<Vec<_>>());
+    let sessions: Vec<_> = given.into_iter().map(|id| call.connection.own_session(id)).collect();
+    call.worker().end_sessions(&sessions);
+    Box::pin(call.worker().abandon_transactions_of(&sessions)).await;
     Ok(())
 }
 
