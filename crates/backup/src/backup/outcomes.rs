@@ -75,10 +75,10 @@ pub(super) fn bar_repeats(client: &mut Client, directory: &Path, sums: &Sums, ma
     let mut batch = Batch::default();
     read_file(directory, sums, file, |outcome| {
         if outcome.get("blocks")?.is_some() {
-            if !batch.has_room_for(outcome) {
+            if !batch.has_room_for(&outcome) {
                 send(std::mem::take(&mut batch))?;
             }
-            batch.push(outcome.to_owned());
+            batch.push(outcome);
         }
         Ok(())
     })?;

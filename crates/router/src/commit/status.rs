@@ -310,6 +310,14 @@ impl Coordinator {
         if self.is_fenced(id).await? { Err(Cause::new(Code::TransactionTooOld, FENCED)) } else { Ok(()) }
     }
 
+    /// As `check_fence`, but for a write, which may have been applied in part before a transaction's commit fenced its number.
+    pub(crate) async fn check_not_called_aborted(&self, id: TransactionId) -> Result<(), Cause> {
+        match self.check_fence(id).await {
+            Err(cause) if cause.code == Code::TransactionTooOld && self.has_fence_bit(id, "written").await? => Ok(()),
+            checked => checked,
+        }
+    }
+
     pub(crate) async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
         self.has_fence_bit(id, "numbers").await
     }

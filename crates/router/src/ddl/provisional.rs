@@ -40,6 +40,27 @@ impl Ddl {
         Self::of(&self.with_reserve()).store_entry(&next).await.map(|_| true)
     }
 
+    /// Its group is asked first, so that one which exists is served while the catalog elects.
+    pub(super) async fn is_unused(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        if self.directory().is_removed(entry.layout.ranges[0].group) {
+            return Ok(false);
+        } else if self.probe_provisional(entry, false, self.tick()).await? != Occupancy::Unused {
+            let entry = entry.clone();
+            // So that later commands need not ask.
+            self.start_chore(Chore::SettleProvisional(entry.id), async move |worker| {
+                worker.load_settled(&entry.namespace, IfProvisional::Ask).await.map(drop)
+            });
+            return Ok(false);
+        }
+        // The group may have replaced one that had given the collection away.
+        self.is_still_provisional(entry).await
+    }
+
+    async fn is_still_provisional(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let now = self.load_route(&entry.namespace).await?;
+        Ok(now.is_some_and(|now| (now.entry().id, &now.entry().stage) == (entry.id, &entry.stage)))
+    }
+
     pub(crate) fn tend_provisional(&self, entry: &CollectionEntry, evicts: bool) {
         let entry = entry.clone();
         self.start_chore(Chore::SettleProvisional(entry.id), async move |worker| {
@@ -110,10 +131,7 @@ impl Ddl {
                     stored => stored.map(|_| true),
                 },
                 // One that has been used leaves that stage before it is dropped.
-                Occupancy::Dropped | Occupancy::Closed => {
-                    let now = self.load_route(&entry.namespace).await?;
-                    Ok(!now.is_some_and(|now| (now.entry().id, &now.entry().stage) == (entry.id, &entry.stage)))
-                }
+                Occupancy::Dropped | Occupancy::Closed => Ok(!self.is_still_provisional(entry).await?),
             }
         };
         let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;

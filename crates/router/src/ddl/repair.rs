@@ -26,6 +26,10 @@ impl Repair for Routing {
         Ddl::of(self).await_creator(route, asker).await
     }
 
+    async fn is_unused(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        Ddl::of(self).is_unused(entry).await
+    }
+
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         Ddl::of(self).tell_of_drop(entry).await
     }

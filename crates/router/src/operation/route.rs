@@ -7,12 +7,30 @@ use waybill_protocol::Timestamp;
 
 use super::{Operation, Scope};
 use crate::error::Cause;
-use crate::routing::{check_not_view, is_served, is_view, replaced};
+use crate::routing::{Repair, check_not_view, is_served, is_view, replaced};
 use crate::runtime::rarely;
 
 impl Operation {
     /// The route to plan by, if the collection exists; with `create`, it always does.
     pub(crate) async fn route(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
+        let route = self.route_to_write(namespace, create).await?;
+        if let Some(route) = route.as_ref().filter(|route| !create && route.entry().stage == Stage::Provisional)
+            && rarely(|| self.is_unmade(route)).await?
+        {
+            self.note_absence();
+            return Ok(None);
+        }
+        Ok(route)
+    }
+
+    /// Whether a provisional collection does not exist, as this command sees it.
+    pub(crate) async fn is_unmade(&self, route: &Route) -> Result<bool, Cause> {
+        let is_own = self.transaction().is_some_and(|it| it.new_collections.contains(&route.entry().id));
+        Ok(!is_own && self.worker.is_unused(route.entry()).await?)
+    }
+
+    /// As `route`, but it gives that of a provisional collection which does not exist yet.
+    pub(crate) async fn route_to_write(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
         let route = match self.worker.routes().get(namespace) {
             Some(route) => Some(route),
             None => {
@@ -35,12 +53,16 @@ impl Operation {
             self.check_history(namespace, forgotten.placed_at)?;
         }
         let route = route.filter(|route| is_served(route));
-        // The collection may exist by a later snapshot, and no group could be asked whether it does.
         if route.is_none() {
-            self.fix_snapshot();
-            self.note_snapshot_used();
+            self.note_absence();
         }
         Ok(route)
+    }
+
+    /// The collection may exist by a later snapshot, and no group could be asked whether it does.
+    fn note_absence(&mut self) {
+        self.fix_snapshot();
+        self.note_snapshot_used();
     }
 
     fn check_history(&mut self, namespace: &str, placed_at: Timestamp) -> Result<(), Cause> {

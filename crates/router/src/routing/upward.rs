@@ -40,6 +40,9 @@ pub(crate) trait Repair {
     /// Until a collection that another transaction has defined exists, or is gone.
     async fn await_creator(&self, route: &Route, asker: Option<SessionId>) -> Result<(), Cause>;
 
+    /// Whether a provisional collection still has its name, and no write to it has committed.
+    async fn is_unused(&self, entry: &CollectionEntry) -> Result<bool, Cause>;
+
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause>;
 
     fn resume_index_builds(&self, entry: &CollectionEntry);

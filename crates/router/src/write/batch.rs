@@ -98,7 +98,7 @@ impl Operation {
                 continue;
             }
             let repeated = self.id_if_repeated(&batch, index, id);
-            let route = match (self.route(namespace, create && repeated.is_none()).await, repeated) {
+            let route = match (self.route_to_write(namespace, create && repeated.is_none()).await, repeated) {
                 (Err(cause), Some(id)) if cause.code == Code::CommandNotSupportedOnView => {
                     rarely(|| self.replay_or_create(namespace, &mut batch, index, id, false)).await?;
                     continue;
@@ -264,6 +264,15 @@ impl Operation {
                 break;
             }
             let mut bound = write.bound(route).map(Box::new);
+            // An earlier write of this round may be the one to make the collection.
+            if route.entry().stage == Stage::Provisional && !write.is_upsert() && write.needs_index() {
+                if !round.is_empty() {
+                    break;
+                } else if write.check().is_ok() && rarely(|| self.is_unmade(route)).await? {
+                    self.fix_snapshot();
+                    bound = Some(Box::new(write.matching_nothing()));
+                }
+            }
             let write = bound.as_deref_mut().unwrap_or(write);
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);

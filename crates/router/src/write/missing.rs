@@ -101,6 +101,10 @@ impl Operation {
         let mut tried = check_not_view(found.entry());
         if tried.is_ok() && creates {
             self.check_receipts_reach(&found)?;
+            // The name may have had no group to refuse the number, and the new collection would outlast the refusal.
+            if self.retryable_id().is_some() {
+                worker.check_not_called_aborted(id).await?;
+            }
             tried = worker.create_in_vacancy(found.entry()).await;
         }
         drop(loading);

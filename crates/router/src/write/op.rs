@@ -88,6 +88,22 @@ impl WriteOp {
         Some(write)
     }
 
+    /// Whether it fails in a collection that lacks some index.
+    pub(super) fn needs_index(&self) -> bool {
+        let searches = |query: &Query| Filter::parse(trusted(&query.filter)).is_ok_and(|it| it.needs_index());
+        self.query().is_some_and(|query| query.hint.is_some() || searches(query))
+    }
+
+    /// So that a group answers it as if there were no collection.
+    pub(super) fn matching_nothing(&self) -> Self {
+        let mut write = self.clone();
+        if let WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } = &mut write {
+            *query =
+                Query { filter: bson::rawdoc! { "_id": { "$in": [] } }.into_bytes().into(), sort: None, hint: None };
+        }
+        write
+    }
+
     pub(super) fn is_upsert(&self) -> bool {
         matches!(self, WriteOp::Update { upsert: true, .. })
     }
@@ -205,7 +221,7 @@ impl WriteOp {
             // An insert fails by its document and the shard key alone.
             None => has_failed,
             // One copy may fail for its time or for a missing index, and stop a batch that another goes on with.
-            Some(query) if operation.write_options.is_timed || query.hint.is_some() => false,
+            Some(_) if operation.write_options.is_timed || self.needs_index() => false,
             Some(query) => match route.excludes_every_key(trusted(&query.filter)) {
                 Ok(excludes) => excludes && !self.is_upsert(),
                 // It is malformed, and so is every copy if they are alike.

@@ -221,3 +221,25 @@ fn and_yet_matches_on_the_shard_key_that_its_target_has_now() {
     cluster.finish(merge).ok();
     assert!(totals(&mut cluster).contains(&9), "a document of another site was taken for a match");
 }
+
+#[test]
+fn a_batch_that_a_missing_text_index_has_stopped_does_not_go_on_in_a_late_copy() {
+    for electing in [G0, G1] {
+        let mut cluster = Cluster::with_stock();
+        let send = async |it: Client| {
+            let nowhere = rawdoc! { "site": { "$in": [] }, "$text": { "$search": "damaged" } };
+            let search = update(nowhere, rawdoc! { "$set": { "held": true } }, false, false);
+            it.retryable(id(1)).write_all(vec![search, add(2, 1)], true).await.unwrap().len()
+        };
+        cluster.lose_primary(electing);
+        cluster.pass(3000);
+        let first = cluster.start(0, send);
+        cluster.pass(1000);
+        cluster.elect(electing);
+        assert_eq!(cluster.finish(first), 1);
+        let index = bytes(rawdoc! { "key": { "notes": "text" }, "name": "notes" });
+        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.pass(3000);
+        assert_eq!((cluster.run(1, send), cluster.counts()), (1, vec![0; 3]), "{electing:?}");
+    }
+}
