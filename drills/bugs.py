@@ -34,13 +34,20 @@ class Bug:
     """One line of list.txt, which says what the words mean."""
 
     name: str
+    kind: str
     is_open: bool
     notes: frozenset[str]
 
     @classmethod
     def all(cls) -> list["Bug"]:
-        lines = [line.partition("#")[0].split() for line in (SCRIPTS / "list.txt").read_text().splitlines()]
-        return [cls(name, {"open": True, "fixed": False}[state], frozenset(notes)) for state, name, *notes in filter(None, lines)]
+        bugs, kind = [], ""
+        for line in (SCRIPTS / "list.txt").read_text().splitlines():
+            if line.startswith("#"):
+                kind = line.removeprefix("# ")
+            elif line:
+                state, name, *notes = line.split()
+                bugs.append(cls(name, kind, {"open": True, "fixed": False}[state], frozenset(notes)))
+        return bugs
 
     def run(self, port: int) -> tuple[Verdict, str]:
         programs = [str(REPOSITORY / "target" / name / "bin") for name in ("mongodb", "mongo-tools", "prometheus")]

@@ -1,7 +1,8 @@
-"""Each bug that is still open, as a test that is expected to fail. list.txt names them."""
+"""Runs the bugs' scripts: each open one as an expected failure, and the fixed ones that judge an answer. list.txt says how."""
 
 import os
 import re
+import warnings
 from pathlib import Path
 
 import pytest
@@ -11,28 +12,62 @@ from drills.launcher import REPOSITORY
 
 FIRST_PORT = 27100
 MEMORY_GIB = 24
+STAGINGS_MAX = 3
+KINDS_OF_ANSWERS = {"Lost data", "Wrong answers", "One ID, one fate", "Security"}
+
+
+class Shows(Exception):
+    """The only failure that is expected of an open bug."""
 
 
 def free_gib():
     return int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1]) >> 20
 
 
-def expected_to_fail(bug):
-    return pytest.param(bug, id=bug.name, marks=pytest.mark.xfail(reason="open", strict="timing" not in bug.notes))
-
-
-@pytest.mark.timeout(SECONDS_EACH + 120)
-@pytest.mark.parametrize("bug", [expected_to_fail(bug) for bug in Bug.all() if bug.is_open])
-def test_the_bug_is_gone(bug):
+def require_gone(bug):
     if "mounts" in bug.notes and not (os.geteuid() == 0 and os.path.exists("/dev/loop-control")):
         pytest.skip("needs root and loop devices")
     if "memory" in bug.notes and free_gib() < MEMORY_GIB:
         pytest.skip(f"needs {MEMORY_GIB} GiB of free memory")
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    verdict, line = bug.run(FIRST_PORT + worker * PORTS_EACH)
-    if verdict is Verdict.UNKNOWN:
-        pytest.skip(f"could not tell: {line}")
-    assert verdict is Verdict.GONE, line
+    # A script that failed to set its scene has said nothing of the product. A verdict is never asked for again.
+    for _ in range(STAGINGS_MAX):
+        verdict, line = bug.run(FIRST_PORT + worker * PORTS_EACH)
+        if verdict is Verdict.SHOWS:
+            raise Shows(line)
+        if verdict is Verdict.GONE:
+            return
+        # Once its bug is fixed, an error that a script did not foresee may be the product's.
+        if not bug.is_open:
+            break
+        warnings.warn(f"{bug.name} could not tell: {line}", stacklevel=1)
+    pytest.fail(f"could not tell: {line}")
+
+
+def open_bugs(are_certain):
+    expected = pytest.mark.xfail(reason="open", raises=Shows, strict=are_certain)
+    chosen = [bug for bug in Bug.all() if bug.is_open and ("timing" not in bug.notes) == are_certain]
+    return [pytest.param(bug, id=bug.name, marks=expected) for bug in chosen]
+
+
+def fixed_bugs():
+    return [bug for bug in Bug.all() if not bug.is_open and bug.kind in KINDS_OF_ANSWERS and not bug.notes & {"timing", "slow"}]
+
+
+@pytest.mark.timeout(STAGINGS_MAX * SECONDS_EACH + 120)
+class TestBugs:
+    @pytest.mark.parametrize("bug", open_bugs(are_certain=True))
+    def test_open(self, bug):
+        require_gone(bug)
+
+    @pytest.mark.parametrize("bug", fixed_bugs(), ids=lambda bug: bug.name)
+    def test_fixed(self, bug):
+        require_gone(bug)
+
+    @pytest.mark.timing
+    @pytest.mark.parametrize("bug", open_bugs(are_certain=False))
+    def test_open_by_timing(self, bug):
+        require_gone(bug)
 
 
 def test_every_script_is_listed():
