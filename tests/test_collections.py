@@ -5,7 +5,7 @@ from datetime import datetime, timedelta, timezone
 
 import bson
 import pytest
-from harness import eventually, fails, ids, shard
+from harness import Cluster, eventually, fails, ids, shard
 from pymongo import InsertOne
 
 SCHEMA = {"$jsonSchema": {"required": ["crates"], "properties": {"crates": {"bsonType": "int", "minimum": 0}}}}
@@ -157,10 +157,14 @@ def test_figures_are_real(client, db, collection):
     assert size / 100 < listed["sizeOnDisk"] < size * 10 and not listed["empty"]
 
 
-def test_a_large_collections_figures_are_right_too(db, sharded):
-    sharded.insert_many(({"_id": key} for key in range(110_000)), ordered=False)
-    sharded.delete_many({"_id": {"$lt": 1000}})
-    stats = db.command("collStats", sharded.name)
+@pytest.mark.waybill_only
+def test_a_large_collections_figures_are_right_too():
+    """A store estimates sizes from the mean of its recent rows, so other tests' large documents must not be among those."""
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client:
+        sharded = shard(client.shop.things)
+        sharded.insert_many(({"_id": key} for key in range(110_000)), ordered=False)
+        sharded.delete_many({"_id": {"$lt": 1000}})
+        stats = client.shop.command("collStats", sharded.name)
     assert (stats["count"], stats["size"]) == (109_000, 109_000 * len(bson.encode({"_id": 0})))
     assert stats["size"] / 10 < stats["storageSize"] < stats["size"] * 20
 

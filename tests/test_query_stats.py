@@ -65,7 +65,9 @@ def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(pallets):
     pallets.create_index(list(scan["suggestedIndex"].items()))
     entry = run(4)
     assert (entry["planSummary"], entry["advice"]) == ('IXSCAN { "day": 1, "site": -1, "weight": 1 }', [wide])
-    assert sums(entry, "keysExamined", "docsExamined") == [1010, 4010]
+    # Just after the build, a group may be asked again at the later time that another has reached.
+    keys, documents = sums(entry, "keysExamined", "docsExamined")
+    assert 10 <= keys - 1000 == documents - 4000 <= 20
 
 
 def test_later_batches_and_joins_count_towards_their_query(pallets):
