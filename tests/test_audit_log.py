@@ -252,6 +252,7 @@ def test_refused_commands_push_no_record_out(audited, admin):
         for count in 300, 70, 70, 70:
             indexes = [{"key": {f"field{number}": 1}, "name": f"{number}" + "\x01" * 16_000} for number in range(count)]
             assert not vandal.shop.command("createIndexes", "scratch", indexes=indexes, check=False)["ok"]
+            assert not vandal.shop.command("createIndexes", "scratch", indexes=indexes, maxTimeMS=1, check=False)["ok"]
         vandal.shop.crates.drop()
     assert log.stat().st_size < 2 << 20
     assert [record["target"] for record in records(audited, "collections", user="vandal@admin", outcome="ok")] == ["ledger", "crates"]

@@ -32,7 +32,7 @@ mod stable_api;
 mod writer;
 
 pub use access::LoginAttempt;
-pub use audit::{AuditRecord, Category};
+pub use audit::{AuditRecord, Category, Standing};
 pub use connection::Detached;
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};

@@ -13,7 +13,7 @@ use waybill_catalog::Action;
 use waybill_document::{Code, Error, trusted};
 use waybill_router::Result;
 
-use super::{AuditRecord, Category};
+use super::{AuditRecord, Category, Standing};
 use crate::call::Call;
 use crate::commands::{Command, Kind};
 use crate::connection::Connection;
@@ -58,6 +58,7 @@ impl<'a> Change<'a> {
     pub(crate) fn found(category: Category, call: &Call<'a>, effect: Document) -> Box<Self> {
         let mut record = call.connection.audit_record(category, "abandoned", call.message);
         record.details.extend(effect);
+        record.standing = Standing::Unsure;
         let body = trusted(&call.message.body);
         let mut describe = || {
             match body.iter().flatten().next() {
@@ -92,18 +93,19 @@ impl<'a> Change<'a> {
                 self.has_begun = true;
                 self.connection.host.shared.audit(AuditRecord {
                     outcome: "began",
-                    is_attempt: true,
+                    standing: Standing::Attempt,
                     ..self.record.clone()
                 });
             }
             polled
         })
         .await;
-        self.record.outcome = if result.is_ok() { "ok" } else { "failed" };
-        result.inspect_err(|error| {
-            self.record.is_attempt = !UNKNOWN_OUTCOMES.contains(&error.cause.code);
-            self.record.details.insert("code", error.cause.code.0);
-        })
+        (self.record.outcome, self.record.standing) = match &result {
+            Ok(_) => ("ok", Standing::Fact),
+            Err(error) if UNKNOWN_OUTCOMES.contains(&error.cause.code) => ("failed", Standing::Unsure),
+            Err(_) => ("failed", Standing::Attempt),
+        };
+        result.inspect_err(|error| _ = self.record.details.insert("code", error.cause.code.0))
     }
 }
 

@@ -23,11 +23,20 @@ pub struct AuditRecord {
     /// A command's name, or `login`.
     pub event: &'static str,
     pub outcome: &'static str,
-    /// Of a change that has been refused, or may yet be. Any that may have taken effect ends with a record that is not.
-    pub is_attempt: bool,
+    pub standing: Standing,
     pub user: Option<String>,
     pub client: IpAddr,
     pub details: Document,
+}
+
+/// What a record shows, which decides how much room it may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// A change that has been refused, or may yet be.
+    Attempt,
+    /// The end of one that may have taken effect, or may not.
+    Unsure,
+    Fact,
 }
 
 /// Each is kept apart, so that those which come in floods cannot displace the rest.
@@ -68,7 +77,7 @@ impl Shared {
             category,
             event: "login",
             outcome,
-            is_attempt: false,
+            standing: Standing::Fact,
             user,
             client: attempt.address,
             details,
@@ -85,7 +94,15 @@ impl Connection {
         let (outline, mut details) = (Outline::of(message), self.audit_details());
         details.insert("namespace", outline.namespace());
         let user = self.login.borrow().account.as_ref().map(|account| account.name.to_string());
-        AuditRecord { category, event: outline.name(), outcome, is_attempt: false, user, client: self.address, details }
+        AuditRecord {
+            category,
+            event: outline.name(),
+            outcome,
+            standing: Standing::Fact,
+            user,
+            client: self.address,
+            details,
+        }
     }
 
     fn audit_details(&self) -> Document {

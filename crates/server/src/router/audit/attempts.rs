@@ -1,7 +1,7 @@
 //! Bounds what refused changes take of a category's files, so that they cannot push out the records of real ones.
 //!
 //! A change's first line is written before anyone knows its outcome. So each is charged to its user, and paid back by the
-//! line that says that it may have taken effect.
+//! line that says that it has succeeded.
 
 use std::collections::BTreeMap;
 

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
-use waybill_wire::{AuditRecord, Category};
+use waybill_wire::{AuditRecord, Category, Standing};
 
 use self::attempts::Attempts;
 use self::files::{Files, Room};
@@ -30,6 +30,8 @@ use crate::metrics::Page;
 
 /// A line's timestamp, category and sequence.
 const HEADING_BYTES: usize = 110;
+/// Room for any namespace.
+const ABRIDGED_BYTES_MAX: usize = 300;
 const RATION_SECONDS: u64 = 10;
 /// A browser sends its password with every request, and is recorded once in so long.
 const CONSOLE_VISIT_SECONDS: u64 = 600;
@@ -104,18 +106,21 @@ impl AuditLog {
             _ => true,
         };
         if is_wanted {
-            let AuditRecord { category, event, outcome, is_attempt, user, client, details } = record;
+            let AuditRecord { category, event, outcome, standing, user, client, details } = record;
             let mut fields = doc! { "event": event, "outcome": outcome, "user": &user, "client": client.to_string() };
             fields.extend(details);
             // Without the outcome, a change's two lines are of one size.
             let bytes = self.bytes_of(&fields) - outcome.len() as u64;
             let stream = &self.streams[category as usize];
-            let is_admitted = stream.lock().attempts.admit(user, is_attempt, bytes);
+            let is_admitted = stream.lock().attempts.admit(user, standing != Standing::Fact, bytes);
             if is_admitted {
                 self.write(category, fields);
             } else {
-                let record = self.numbered(&mut stream.lock(), category, fields);
+                let record = self.numbered(&mut stream.lock(), category, fields.clone());
                 self.write_to_standard_error(record);
+                if standing == Standing::Unsure {
+                    self.write(category, abridged(fields));
+                }
             }
         }
     }
@@ -220,6 +225,14 @@ impl AuditLog {
     }
 }
 
+/// Who tried which command on what, in few bytes.
+fn abridged(mut fields: Document) -> Document {
+    for (_, value) in fields.iter_mut().filter(|(_, value)| value.to_string().len() > ABRIDGED_BYTES_MAX) {
+        *value = "(on standard error)".into();
+    }
+    fields
+}
+
 /// JSON lets through some characters that end a line for some readers, or that a terminal obeys.
 fn line(record: &Document) -> String {
     let json = serde_json::to_string(record).expect("a document's keys are strings");
@@ -253,7 +266,7 @@ mod tests {
             category,
             event: "login",
             outcome: "ok",
-            is_attempt: false,
+            standing: Standing::Fact,
             user: None,
             client: client.to_be_bytes().into(),
             details,
@@ -300,7 +313,8 @@ mod tests {
         let change = |user: &str, end, filler: usize| {
             for outcome in ["began", end] {
                 let plain = record(Category::Collections, 1, doc! { "filler": "x".repeat(filler) });
-                log.record(AuditRecord { outcome, is_attempt: outcome != "ok", user: Some(user.into()), ..plain });
+                let standing = if outcome == "ok" { Standing::Fact } else { Standing::Attempt };
+                log.record(AuditRecord { outcome, standing, user: Some(user.into()), ..plain });
             }
         };
         (0..500).for_each(|_| change("clerk", "ok", 0));
