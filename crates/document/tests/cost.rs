@@ -454,6 +454,11 @@ fn shapes_pay_for_their_worst_cases() {
     };
     assert_eq!(key(polygon([star(100, 10.0, 0.0)].into_iter().chain((0..1500).map(hole)).collect())), Ok(()));
 
+    let petals = star(200, 10.0, 0.0);
+    let holes = petals.chunks_exact(2).map(|it| vec![bson!([0, 0]), it[0].clone(), it[1].clone(), bson!([0, 0])]);
+    let frame = [[-20, -20], [20, -20], [20, 20], [-20, 20], [-20, -20]].map(|[x, y]| bson!([x, y])).to_vec();
+    assert_eq!(key(polygon([frame].into_iter().chain(holes).collect())), Ok(()));
+
     // Every pair of edges is in line, to within rounding.
     let shuttle = |from: f64| {
         let stops = (0..3000).map(|at| bson!([from, f64::from(at % 2 * 10) + f64::from(at) / 1e4]));

@@ -20,7 +20,7 @@ Reading the library showed more of the kind: building its index, nesting holes, 
 
 **Fix.** `document/src/geo/path.rs` and `polygon.rs` replace the library's loops and polygons. Each step charges for itself, so the budget stops any of them, in a filter, a validator, a partial index or a build.
 Edges are passed over 32 at a time by a ball around them, and then by the side of a plane that their ends are on. The bound on that test's rounding is taken term by term, so it decides this polygon without exact arithmetic,
-and the polygon is simply indexed. What remains in doubt goes to the library, at 6 µs for each three points.
+and the polygon is simply indexed. What remains in doubt goes to the library, at 1.5 µs for each three points.
 
 A first version still asked the library to confirm each crossing, and ran out of budget on this polygon: each test of a point crossed 6,000 edges that were nearly in line with it.
 

@@ -52,7 +52,7 @@ pub(super) struct Probe {
 
 pub(super) const EDGE_WORK: usize = 60;
 /// Deciding with whole numbers of any length which way three points turn.
-pub(super) const EXACT_WORK: usize = 6000;
+pub(super) const EXACT_WORK: usize = 1500;
 const RUN_EDGES: usize = 32;
 const RUN_WORK: usize = 6;
 const VERTEX_WORK: usize = 2;

@@ -186,7 +186,7 @@ impl Ring {
                             BadValue,
                             "Polygon isn't valid: two loops share an edge"
                         );
-                        work::charge(12 * EXACT_WORK);
+                        charge_wedges(vertex, [before, after, from, to]);
                         let overlaps =
                             |[a, b]: Edge| wedge_relation(before, vertex, after, a, b) == WedgeRel::ProperlyOverlaps;
                         overlaps([from, to]) && overlaps([to, from])
@@ -202,11 +202,18 @@ impl Ring {
         let [from, vertex, to] = other.corner(0);
         match self.path.near(Ball::of([vertex; 2])).map(|place| self.corner(place)).find(|corner| corner[1] == vertex) {
             Some([before, _, after]) => {
-                work::charge(4 * EXACT_WORK);
+                charge_wedges(vertex, [before, after, from, to]);
                 wedge_contains(before, vertex, after, from, to)
             }
             None => self.holds(vertex),
         }
+    }
+}
+
+/// For putting four edges of one vertex in order. The library may ask about a pair of them more than once.
+fn charge_wedges(vertex: Point, ends: [Point; 4]) {
+    for (a, b) in ends.iter().flat_map(|a| ends.iter().map(move |b| (a, b))).filter(|(a, b)| a != b) {
+        charge_turn([vertex, *a, *b]);
     }
 }
 
