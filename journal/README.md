@@ -37,5 +37,5 @@ Then read [what the bugs had in common](what-the-bugs-had-in-common.md), and [th
 ## Adding a page
 
 Write it in this folder, under a `# Title`, and run `python3 -m scripts.journal`. That labels it with its date, area and status, files it,
-mends the links and writes the indexes. A bug gets a page only if it changed a design, and that page's name begins with `bug-`.
+mends the links and writes the indexes. Each bug gets a page, named `bug-` and its script: who found it, how it showed, its cause, the fix and its cost, what failed, and the test.
 When a decision is replaced or a bug is closed, change the status on its page and run the script again.

@@ -34,6 +34,35 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Nested code in a validator stopped every backup](backups/bug-nested_code_in_a_validator_stops_all_backups.md) | 2027-01-05 | fixed |
 | [One deep validator stopped every backup](backups/bug-one_validator_stops_all_backups.md) | 2027-01-05 | fixed |
 | [One view made a whole backup unrestorable](backups/bug-one_view_makes_backup_unrestorable.md) | 2027-01-05 | fixed |
+| [A bad CSV row had the wrong number after blank lines](backups/bug-import_reports_the_wrong_csv_row_after_blank_lines.md) | 2027-01-09 | fixed |
+| [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
+| [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
+| [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
+| [A failed export looked whole, and replaced a collection with a part](backups/bug-failed_export_through_a_pipe_replaces_a_collection_with_part.md) | 2027-01-09 | fixed |
+| [A file with semicolons was split at its decimal commas](backups/bug-import_splits_a_semicolon_file_at_its_decimal_commas.md) | 2027-01-09 | fixed |
+| [A killed cut-over never resumed, and the next said that it was done](backups/bug-killed_cut_over_never_resumes_and_says_done.md) | 2027-01-09 | fixed |
+| [A lost reply failed the import of a time series](backups/bug-lost_reply_fails_the_import_of_a_time_series.md) | 2027-01-09 | fixed |
+| [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
+| [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
+| [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
+| [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
+| [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
+| [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
+| [An import called a compressed export cut short](backups/bug-import_calls_a_compressed_export_cut_short.md) | 2027-01-09 | fixed |
+| [An import dropped a collection for a view that it could not make](backups/bug-import_drop_drops_a_collection_for_a_view_it_cannot_make.md) | 2027-01-09 | fixed |
+| [An import ignored its URI's database, and replaced the live one](backups/bug-import_ignores_the_uris_database_and_replaces_the_live_one.md) | 2027-01-09 | fixed |
+| [An import into an empty collection left out the shard key](backups/bug-import_into_an_empty_collection_drops_the_shard_key_silently.md) | 2027-01-09 | fixed |
+| [An import lost a shard key that was on a compound index](backups/bug-import_loses_the_shard_key_of_its_own_export.md) | 2027-01-09 | fixed |
+| [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
+| [An import replaced a collection without its unique index](backups/bug-import_drop_replaces_a_collection_without_its_unique_index.md) | 2027-01-09 | fixed |
+| [An import said that it had replaced MongoDB's time series, and had not](backups/bug-import_drop_says_done_and_replaces_no_time_series_in_mongodb.md) | 2027-01-09 | fixed |
+| [An import through a link replaced another database](backups/bug-import_through_a_link_replaces_another_database.md) | 2027-01-09 | fixed |
+| [An import through a router that poses as a replica set unsharded a collection](backups/bug-import_through_a_replica_set_router_unshards_a_collection.md) | 2027-01-09 | fixed |
+| [An import took a collection out of its zones](backups/bug-import_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
+| [Long CSV numbers and codes were rounded](backups/bug-import_rounds_long_csv_numbers_and_codes.md) | 2027-01-09 | fixed |
+| [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
+| [The quotation marks of a TSV file were stored](backups/bug-import_stores_the_quotes_of_a_tsv_file.md) | 2027-01-09 | fixed |
+| [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 
 ## Catalog
 
@@ -86,6 +115,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two entries of a global index that collided hid a document](indexes/bug-colliding_entries_hide_a_document.md) | 2027-01-05 | fixed |
 | [`$out` threw away its target's new index and validator](indexes/bug-out_discards_new_unique_index.md) | 2027-01-05 | fixed |
 | [`createIndexes` was told that it had failed, though its index lived on in another database](indexes/bug-create_indexes_misses_an_heir_in_another_database.md) | 2027-01-05 | fixed |
+| [A hashed index expired documents](indexes/bug-hashed_ttl_index_deletes_what_mongodb_keeps.md) | 2027-01-09 | fixed |
+| [A new shard key passed `prepareUnique`](indexes/bug-new_shard_key_passes_prepare_unique.md) | 2027-01-09 | fixed |
+| [A refused conversion expired another collection's documents](indexes/bug-refused_conversion_expires_another_collections_documents.md) | 2027-01-09 | fixed |
+| [An index dropped during its conversion went on expiring](indexes/bug-index_dropped_during_its_conversion_goes_on_expiring.md) | 2027-01-09 | fixed |
+| [An interrupted conversion kept the old lifetime](indexes/bug-interrupted_conversion_keeps_the_old_lifetime.md) | 2027-01-09 | fixed |
+| [An open transaction passed `prepareUnique`](indexes/bug-open_transaction_passes_prepare_unique.md) | 2027-01-09 | fixed |
+| [Making an index unique undid a longer lifetime](indexes/bug-unique_conversion_undoes_a_longer_lifetime.md) | 2027-01-09 | fixed |
+| [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
 
 ## Limits
 
@@ -124,6 +161,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
 | [A request that never ended took a second worker](limits/bug-resent_request_takes_a_second_worker.md) | 2027-01-08 | fixed |
 | [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
+| [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
+| [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
+| [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
+| [Some shapes that 0.3.0 indexed are refused](limits/bug-shapes_that_the_last_release_indexed_are_refused.md) | 2027-01-09 | open |
 
 ## Lost groups
 
@@ -145,16 +186,24 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched sponsor was believed by a router that had not heard its term](lost-groups/bug-vouched-sponsor-is-believed-before-its-term-is-known.md) | 2027-01-05 | fixed |
 | [A write that was not retryable applied twice, once its group was lost](lost-groups/bug-plain-write-applies-twice-after-a-loss.md) | 2027-01-05 | fixed |
 | [A write that went on without its seats applied twice after a loss](lost-groups/bug-unseated_retry_applies_twice_after_a_loss.md) | 2027-01-05 | fixed |
-| [A write that went on without its seats is called aborted after a loss (open if its router dies too)](lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md) | 2027-01-05 | partly fixed |
+| [A write that went on without its seats is called aborted after a loss](lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md) | 2027-01-05 | fixed |
 | [Accepting one group's loss aborted an acknowledged transaction in another](lost-groups/bug-lost_group_aborts_an_acknowledged_transaction.md) | 2027-01-05 | fixed |
 | [After the loss of a cluster's only group, its commits were called aborted](lost-groups/bug-only_groups_loss_calls_its_commits_aborted.md) | 2027-01-05 | fixed |
-| [An ID that is used again after a loss is called aborted (open unless its status was asked first)](lost-groups/bug-id_used_again_after_a_loss_is_called_aborted.md) | 2027-01-05 | partly fixed |
+| [An ID that is used again after a loss is called aborted](lost-groups/bug-id_used_again_after_a_loss_is_called_aborted.md) | 2027-01-05 | fixed |
 | [Half of a transaction committed, once the group that had dropped it was lost](lost-groups/bug-lost_refusal_commits_half_of_a_transaction.md) | 2027-01-05 | fixed |
 | [Losses that a vouched catalog had forgotten hid the next one](lost-groups/bug-forgotten-losses-hide-the-next.md) | 2027-01-05 | fixed |
 | [Seats stayed wrong after a group had lost its disks](lost-groups/bug-seats-after-lost-disks.md) | 2027-01-05 | fixed |
 | [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | open |
 | [An ID that was called aborted begins again after a loss](lost-groups/bug-refused_id_begins_again_after_a_loss.md) | 2027-01-08 | partly fixed |
 | [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
+| [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
+| [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
+| [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
+| [A status turns from committed to aborted after a loss](lost-groups/bug-status_turns_from_committed_to_aborted_after_a_loss.md) | 2027-01-09 | fixed |
+| [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
+| [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
+| [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
+| [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
 
 ## Operations
 
@@ -168,6 +217,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A reader cut a router off from a group](operations/bug-reader_cuts_a_router_off_from_a_group.md) | 2027-01-05 | fixed |
 | [A stalled change gave a lost group's successor a stale definition](operations/bug-stalled_change_misleads_a_successor.md) | 2027-01-05 | fixed |
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
+| [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -210,6 +260,11 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`nModified` was 0 for a replacement without `_id`](queries/bug-wrong_answers_admitted-replacement-count.md) | 2027-01-05 | fixed |
 | [`onError` replaced good dates](queries/bug-wrong_answers_dates-unread-forms.md) | 2027-01-05 | fixed |
 | [`system.views` and `admin.system.users` read as empty](queries/bug-wrong_answers_validators_and_views-system-collections.md) | 2027-01-05 | fixed |
+| [A `$merge` into a capped collection lost its last result](queries/bug-merge_into_a_capped_collection_loses_its_last_result.md) | 2027-01-09 | fixed |
+| [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
+| [`$merge` applied its results out of order](queries/bug-merge_applies_its_results_out_of_order.md) | 2027-01-09 | fixed |
+| [`$merge` made duplicates once its index was dropped](queries/bug-merge_makes_duplicates_once_its_index_is_dropped.md) | 2027-01-09 | fixed |
+| [`$merge`'s pipeline used the target's collation](queries/bug-merge_pipeline_uses_the_wrong_collation.md) | 2027-01-09 | fixed |
 
 ## Replication
 
@@ -230,6 +285,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Write skew got past a common counter when a collection was replaced](replication/bug-write_skew_when_a_collection_is_replaced.md) | 2027-01-05 | fixed |
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
+| [A replaced machine and two failed disks elected as the group that they once were](replication/bug-replaced_machine_and_two_failed_disks_of_five_lose_writes.md) | 2027-01-09 | fixed |
+| [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
 
 ## Retries
 
@@ -265,6 +322,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One transaction ID committed twice](retries/bug-one_transaction_id_commits_twice.md) | 2027-01-05 | fixed |
 | [Two copies were refused, and a third went on](retries/bug-outranked-miss-is-found-later.md) | 2027-01-05 | fixed |
 | [Writes that found no collection kept it from being made](retries/bug-misses_keep_a_collection_from_being_made.md) | 2027-01-05 | fixed |
+| [A batch that a text search stopped goes on in a late copy](retries/bug-batch_stopped_by_a_text_search_goes_on_in_a_late_copy.md) | 2027-01-09 | fixed |
+| [A look at a commit waits for the catalog](retries/bug-look_at_a_commit_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A reserved number takes effect twice](retries/bug-reserved_number_takes_effect_twice.md) | 2027-01-09 | fixed |
+| [A write that was called aborted makes its collection](retries/bug-write_that_was_called_aborted_makes_its_collection.md) | 2027-01-09 | fixed |
 
 ## Security
 
@@ -283,6 +344,20 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`--replace-users` kept `customData` that the backup lacked](security/bug-replaced_user_keeps_custom_data.md) | 2027-01-05 | fixed |
 | [`/ready` told a stranger why](security/bug-ready_tells_a_stranger_why.md) | 2027-01-05 | fixed |
 | [`dbAdmin` was shown documents](security/bug-db_admin_is_shown_documents.md) | 2027-01-05 | fixed |
+| [A repeated field hid `$out` from the audit log](security/bug-out_with_a_repeated_pipeline_leaves_no_audit_record.md) | 2027-01-09 | fixed |
+| [A stranger wrote into `$queryStats`](security/bug-stranger_writes_into_query_stats.md) | 2027-01-09 | fixed |
+| [An operator's `killCursors` was not recorded](security/bug-operators_kill_of_a_cursor_leaves_no_audit_record.md) | 2027-01-09 | fixed |
+| [Changes through `config` were not recorded](security/bug-balancer_changed_through_config_leaves_no_audit_record.md) | 2027-01-09 | fixed |
+| [Commands that timed out erased the audit log](security/bug-refused_indexes_with_a_time_limit_erase_the_audit_log.md) | 2027-01-09 | fixed |
+| [Making an index unique showed keys to `dbAdmin`](security/bug-making_an_index_unique_shows_documents_to_db_admin.md) | 2027-01-09 | fixed |
+| [Not even `root` could change the balancer through `config`](security/bug-root_cannot_change_the_balancer_through_config.md) | 2027-01-09 | fixed |
+| [One `--set` flag discarded all of `WAYBILL_SET`](security/bug-set_flag_discards_the_settings_of_the_environment.md) | 2027-01-09 | fixed |
+| [Refused commands erased the audit log](security/bug-refused_indexes_overflow_and_erase_the_audit_log.md) | 2027-01-09 | fixed |
+| [The bounds of a `2d` index showed numbers to `dbAdmin`](security/bug-bounds_of_a_2d_index_show_documents_to_db_admin.md) | 2027-01-09 | fixed |
+| [`explain` counted matches among what a view hides](security/bug-explain_counts_matches_among_what_a_view_hides.md) | 2027-01-09 | fixed |
+| [`explain` with `min` and `max` showed a hidden field](security/bug-explain_with_min_and_max_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
+| [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
+| [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
 
 ## Sharding
 
@@ -334,6 +409,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster remove-group` drained another cluster's group](sharding/bug-remove_group_asks_another_cluster.md) | 2027-01-05 | fixed |
 | [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
+| [A new primary's pins held every range](sharding/bug-inherited-pins-hold-every-range.md) | 2027-01-09 | fixed |
+| [A refused sharding left its unique index](sharding/bug-refused_sharding_leaves_its_unique_index.md) | 2027-01-09 | fixed |
 
 ## Storage
 
@@ -357,6 +434,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One disk from before a rebuild took its group over](storage/bug-disk_from_before_a_rebuild_takes_over.md) | 2027-01-05 | fixed |
 | [One flipped bit in the MANIFEST hung a node](storage/bug-flipped_bit_in_manifest_hangs_a_node.md) | 2027-01-05 | fixed |
 | [Rot could gather unseen in a quiet group's logs](storage/bug-rot_gathers_unseen_in_quiet_logs.md) | 2027-01-05 | fixed |
+| [A large insert into a capped collection starved](storage/bug-large_insert_into_a_capped_collection_starves.md) | 2027-01-09 | fixed |
+| [A large insert into a capped collection took minutes](storage/bug-large_insert_into_a_capped_collection_takes_minutes.md) | 2027-01-09 | fixed |
+| [A refused insert evicted from a capped collection](storage/bug-refused_insert_evicts_from_a_capped_collection.md) | 2027-01-09 | fixed |
+| [An upsert into a large capped collection was refused](storage/bug-upsert_into_a_large_capped_collection_is_refused.md) | 2027-01-09 | fixed |
 
 ## Transactions
 
@@ -396,3 +477,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
 | [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |
+| [A transaction that begins with a status is run again for two minutes](transactions/bug-transaction_that_begins_with_a_status_reruns_for_two_minutes.md) | 2027-01-09 | fixed |
+| [An aborted transaction stops the balancer](transactions/bug-aborted_transaction_stops_the_balancer.md) | 2027-01-09 | fixed |
+| [An aborted transaction's collection fails later queries](transactions/bug-aborted_transactions_collection_fails_later_queries.md) | 2027-01-09 | fixed |
+| [An error among many requests waited for an election](transactions/bug-late-errors-among-many-requests.md) | 2027-01-09 | fixed |
+| [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |

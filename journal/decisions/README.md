@@ -16,6 +16,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Migrating from formats 2, 20 and 29](statuses-of-format-20.md) | 2027-01-08 | current |
 | [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |
 | [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
+| [Time series in dumps](time-series-in-dumps.md) | 2027-01-09 | current |
 
 ## Catalog
 
@@ -32,12 +33,19 @@ The problem, the options that were tried, and why one was chosen.
 | [Global indexes that only choose groups](global-indexes.md) | 2027-01-04 | current |
 | [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
 | [Geospatial, text and wildcard indexes](special-indexes.md) | 2027-01-08 | current |
+| [A conversion is a state of its index](unique-conversion.md) | 2027-01-09 | current |
 
 ## Limits
 
 | Page | Date | Status |
 |---|---|---|
 | [One budget a turn, and no waiting for drafts](one-budget-a-turn.md) | 2027-01-08 | current |
+
+## Lost groups
+
+| Page | Date | Status |
+|---|---|---|
+| [Routers as witnesses: `aborted` only on proof](routers-as-witnesses.md) | 2027-01-09 | current |
 
 ## Operations
 
@@ -92,6 +100,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Writes that vouching gives up](given-up-writes.md) | 2027-01-04 | current |
 | [Groups of five](groups-of-five.md) | 2027-01-08 | current |
 | [Telling a restored machine by its VM generation ID](vm-generation.md) | 2027-01-08 | current |
+| [Nodes that elect under an outdated membership](outdated-memberships.md) | 2027-01-09 | current |
 
 ## Routers
 
@@ -212,9 +221,10 @@ The problem, the options that were tried, and why one was chosen.
 | [Handing a busy document on sooner](handing-on-sooner.md) | 2027-01-08 | current |
 | [Patience that grows when commits are slow](patience.md) | 2027-01-08 | current |
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
-| [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | current |
+| [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | superseded |
 | [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |
 | [Taking freshness from the groups that a transaction touches](freshness-from-touched-groups.md) | 2027-01-08 | current |
 | [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
 | [What a status costs a large cluster](cheap-statuses.md) | 2027-01-08 | current |
+| [Every retryable write claims its number](every-write-claims.md) | 2027-01-09 | current |

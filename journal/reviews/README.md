@@ -9,6 +9,13 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
+| [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
+
+## Operations
+
+| Page | Date | Status |
+|---|---|---|
+| [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
 ## Queries
 
@@ -106,3 +113,4 @@ Checks and hunts, and the tools that they used.
 | [The waits that remain under promise 5](waits-that-remain.md) | 2027-01-05 | record |
 | [An independent check of earlier votes, patience and cheap statuses](check-of-earlier-votes.md) | 2027-01-08 | record |
 | [An independent check of reservations, anchors and freshness without the probe](check-of-the-commit-path.md) | 2027-01-08 | record |
+| [The core's promises under load and faults: five small bugs, and no new loss](check-of-the-core-at-0-3-0.md) | 2027-01-09 | record |

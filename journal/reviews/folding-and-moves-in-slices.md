@@ -8,7 +8,7 @@ It found no lost data and no wrong answer. All figures are from a crowded machin
 
 - **A scan reported a sound document as undecodable**, if it reopened the store in the middle of a chain that had been folded into a whole version. The guard allowed for merged deltas only.
   Moving the guard up was our first fix, and wrong: the scan then stands on the next document's row, and would skip it. Now it begins the document again. The test is in `shard/src/data/documents.rs`.
-- **A large prepare can depose its primary**, against the guarantees. This is [open](../../docs/known-issues.md#outages). The record is one entry, which the primary's thread copies for the batch, the log and each link.
+- **A large prepare can depose its primary**, against the guarantees. This is [open](../../docs/known-issues.md). The record is one entry, which the primary's thread copies for the batch, the log and each link.
 
   | Beside small writes | Commits of 31 to 32 MiB, and elections | Of 63 to 64 MiB |
   |---|--:|--:|
