@@ -14,8 +14,10 @@
 //! Among three, acknowledgements do: a primary whose own sync is late commits on both backups', and after a crash its answer would not cover them.
 //!
 //! A run that is told of a later disk generation than its own may have an old disk, and goes back to the gate. There it waits for
-//! as long as its rival is running, or the two would turn each other out for ever. It never yields to a vouching that is
-//! at odds with its own; see `dispute`.
+//! as long as its rival is running, or the two would turn each other out for ever. Silence is no sign that the rival has stopped:
+//! a peer must say so, having asked it. A run never yields to a vouching that is at odds with its own; see `dispute`.
+
+use std::collections::BTreeSet;
 
 use rand::Rng;
 use waybill_protocol::{Instant, MemberId, Rule};
@@ -32,14 +34,18 @@ pub(crate) struct Claim {
     disk_generation: DiskGeneration,
     /// The highest that a peer has preferred to it.
     outranked_by: Option<DiskGeneration>,
-    /// Until then, a rival counts as running.
-    contested_until: Instant,
+    /// When a peer first said that the rival is running, and when one last did.
+    contested: Option<(Instant, Instant)>,
+    /// The peers that have answered since then, and have not said so.
+    unopposed_by: BTreeSet<MemberId>,
 }
 
-/// In election timeouts: a node that has been silent for longer may lose its place to another disk.
+/// In election timeouts: a node that has left a probe unanswered for longer may lose its place to another disk.
 const ACTIVE_FOR: f64 = 1.0;
 /// In heartbeats, at each of which the peers are asked again.
 const CONTESTED_FOR: u32 = 2;
+/// In election timeouts. A rival that is said to be running for this long is not just this node's last run.
+const OTHER_MACHINE_AFTER: f64 = 2.0;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The one that its messages name.
@@ -91,7 +97,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.claim = Claim::default();
             self.claim_disk_generation();
         }
-        self.claim.outranked_by = None;
+        self.claim = Claim { disk_generation: self.claim.disk_generation, ..Claim::default() };
     }
 
     /// A silent peer may know of disk generations that this disk has forgotten, as it may of terms. So the number leaps too.
@@ -142,13 +148,25 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if disk_generation.is_at_odds_with(self.disk_generation_of(peer)) {
             self.note_dispute();
         }
-        let active_at = self.peer_mut(peer).active_at;
-        let is_active = active_at.is_some_and(|at| self.now - at < self.election_timeouts(ACTIVE_FOR));
+        let is_active = self.ask_if_running(peer);
         let rival = Rival { disk_generation: self.disk_generation_of(peer), is_active };
         self.send_to_run(peer, run, Body::Outranked { rival, addresses: self.addresses() });
     }
 
-    pub(crate) fn handle_outranked(&mut self, rival: Rival) {
+    /// Returns whether it may be. Two backups do not otherwise speak to each other.
+    fn ask_if_running(&mut self, member: MemberId) -> bool {
+        let now = self.now;
+        let peer = self.peer_mut(member);
+        let Some(active_at) = peer.active_at else { return false };
+        if peer.asked_at <= active_at {
+            peer.asked_at = now;
+        }
+        let unanswered_for = now - peer.asked_at;
+        self.probe(member);
+        unanswered_for < self.election_timeouts(ACTIVE_FOR)
+    }
+
+    pub(crate) fn handle_outranked(&mut self, from: MemberId, rival: Rival) {
         let own = self.disk_generation();
         if own.outranks(rival.disk_generation) || own.is_same_as(rival.disk_generation) {
             return;
@@ -170,8 +188,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         self.claim.outranked_by = self.claim.outranked_by.into_iter().chain([rival.disk_generation]).reduce(higher);
         if rival.is_active {
-            self.claim.contested_until = self.now + CONTESTED_FOR * self.config.heartbeat;
+            self.claim.contested.get_or_insert((self.now, self.now)).1 = self.now;
+            self.claim.unopposed_by.clear();
+        } else {
+            self.note_unopposed(from);
         }
+    }
+
+    pub(crate) fn note_unopposed(&mut self, by: MemberId) {
+        self.claim.unopposed_by.insert(by);
     }
 
     /// It is a new run from here on, so that nothing which was said to the old one counts.
@@ -189,7 +214,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Every tick, so that both peers have had time to object.
     pub(crate) fn raise_claim_if_outranked(&mut self) {
-        if self.is_outranked() && !self.is_contested() {
+        if self.is_outranked() && !self.is_contested() && !self.claim.unopposed_by.is_empty() {
             self.claim_disk_generation();
             self.discard_reports();
         }
@@ -204,7 +229,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn is_contested(&self) -> bool {
-        self.now < self.claim.contested_until
+        self.claim.contested.is_some_and(|(first, last)| {
+            // Fewer may just be cut off from it, while it serves with the rest.
+            let may_serve_on = last - first > self.election_timeouts(OTHER_MACHINE_AFTER)
+                && self.claim.unopposed_by.len() <= self.peers_needed();
+            may_serve_on || self.now < last + CONTESTED_FOR * self.config.heartbeat
+        })
     }
 
     pub(crate) fn disk_generation_waits_for(&self) -> Option<String> {

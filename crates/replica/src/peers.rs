@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     told_outranked: Option<Incarnation>,
     /// When the run with its latest disk generation was last heard of.
     pub(crate) active_at: Option<Instant>,
+    /// When that run was first asked whether it is running, if that is later.
+    pub(crate) asked_at: Instant,
     /// Its latest message was from another incarnation of the group.
     pub(crate) is_foreign: bool,
     /// From its latest answer, even one that was not heeded.
@@ -48,6 +50,7 @@ impl Peer {
             told_membership: false,
             told_outranked: None,
             active_at: None,
+            asked_at: Instant::default(),
             is_foreign: false,
             reported_term: Term(0),
             report: None,
@@ -191,10 +194,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let peer = &mut self.peers[place];
             (peer.probed, peer.told_outranked) = (None, None);
             if peer.incarnation.is_none() || !is_admitted || wanted {
-                let (member, nonce) = (peer.member, peer.nonce);
-                self.send(member, Body::Probe { nonce });
+                self.probe(self.peers[place].member);
             }
         }
+    }
+
+    pub(crate) fn probe(&mut self, member: MemberId) {
+        let nonce = self.peer_mut(member).nonce;
+        self.send(member, Body::Probe { nonce });
     }
 
     /// Answered in every state: members that all wait at the gate must be able to let each other through.
@@ -237,6 +244,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.suspect_primary(from);
             self.note_new_run();
         }
+        self.note_unopposed(from);
         self.try_proof_by_peers();
     }
 

@@ -186,7 +186,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                     self.handle_report(from, message.sender, nonce, report);
                 }
             }
-            Body::Outranked { rival, .. } => self.handle_outranked(rival),
+            Body::Outranked { rival, .. } => self.handle_outranked(from, rival),
             Body::Append(append) => self.handle_append(from, append),
             Body::Appended { term, through } => self.handle_appended(from, term, through),
             Body::Mismatch { term, rejected, hint } => self.handle_mismatch(from, term, rejected, hint),

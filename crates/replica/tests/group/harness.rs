@@ -44,6 +44,8 @@ pub(crate) struct Member {
     pub(crate) paused: bool,
     /// It holds writes that an operator gave up, so its store is not yet compared with the history.
     pub(crate) has_other_history: bool,
+    /// This machine, unlike its twin, hears nothing from that member.
+    pub(crate) deaf_to: Option<usize>,
     /// It may stop by itself, because it was wrongly told that its group is new.
     pub(crate) may_be_refused: bool,
     /// It may stop by itself, because its group will not have it as a replacement.
@@ -218,7 +220,7 @@ impl Group {
                 let (from, to) = (message.from.0 as usize - 1, message.to.0 as usize - 1);
                 let twin = self.twin.as_mut().filter(|(member, _)| *member == to).map(|(_, twin)| twin);
                 for machine in twin.into_iter().chain([&mut self.members[to]]) {
-                    if !self.cut[from][to] && machine.replica.is_some() {
+                    if !self.cut[from][to] && machine.replica.is_some() && machine.deaf_to != Some(from) {
                         machine.inbox.push(message.clone());
                     }
                 }

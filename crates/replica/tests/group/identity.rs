@@ -19,7 +19,7 @@ fn image_of(group: &Group, member: usize) -> Image {
 }
 
 /// The member's machine becomes its twin, and another starts on this disk.
-fn start_new_machine(group: &mut Group, member: usize, image: Image) {
+pub(crate) fn start_new_machine(group: &mut Group, member: usize, image: Image) {
     group.twin = Some((member, std::mem::take(&mut group.members[member])));
     group.members[member].disk.0.replace(image);
     group.start(member);

@@ -6,6 +6,7 @@ use crate::chaos::{for_each_seed, loses_writes, recover};
 use crate::disk::Image;
 use crate::five::{copy_of, cut, five, reboot_on, with_five_places};
 use crate::harness::Group;
+use crate::identity::start_new_machine;
 use crate::replacing::start_replacement;
 
 /// Two failed disks and the third founder's old machine elect as the group of three that they were, and write under terms
@@ -84,5 +85,47 @@ fn a_member_that_only_missed_a_replacement_keeps_its_disk_and_makes_a_majority()
         group.write(10);
         let counters = group.status(away).counters;
         assert_eq!((counters.lost_disks, counters.histories_set_aside), (0, 0));
+    }
+}
+
+/// Returns the primary, the member whose old machine is now its twin, and the third.
+fn old_machine_beside_its_successor(seed: u64) -> (Group, [usize; 3]) {
+    let mut group = Group::new(seed, |_| {});
+    let roles @ [_, member, _] = group.roles();
+    group.crash(member);
+    start_new_machine(&mut group, member, Image::default());
+    group.write(10);
+    group.settle();
+    group.swap_twins();
+    if seed.is_multiple_of(2) {
+        reboot_on(&mut group, member, Image::default());
+    } else {
+        group.start(member);
+    }
+    group.swap_twins();
+    (group, roles)
+}
+
+#[test]
+fn an_old_machine_leaves_its_successor_alone_when_the_primary_falls_silent() {
+    for seed in 0..6 {
+        let (mut group, [primary, ..]) = old_machine_beside_its_successor(seed);
+        group.run([0, 1000, 3000][seed as usize % 3]);
+        group.members[primary].paused = true;
+        group.run(5000);
+        group.write(10);
+    }
+}
+
+#[test]
+fn so_it_does_when_it_hears_nobody_or_only_a_member_that_the_successor_does_not_answer() {
+    for seed in 0..4 {
+        let (mut group, [primary, member, third]) = old_machine_beside_its_successor(seed);
+        group.run(3000);
+        group.twin.as_mut().unwrap().1.deaf_to = Some(primary);
+        (group.members[member].deaf_to, group.members[third].paused) = (Some(third), seed < 2);
+        group.run(5000);
+        group.write(10);
+        assert_eq!(group.status(member).counters.proven_by_peers, 1);
     }
 }
