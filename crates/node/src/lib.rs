@@ -337,6 +337,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     /// Call it once the directory is marked with this version, and each peer will hear so before any later entry.
     pub fn require_format(&mut self, version: u32) {
+        self.replica.require_format(version);
         self.shard_config.required_format = version;
         self.primary.iter_mut().for_each(|primary| primary.shard.tune(&self.shard_config));
     }

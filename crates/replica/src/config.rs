@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, MemberId, Membership, Place};
+use waybill_protocol::{GroupId, MemberId, Membership, OLDEST_FORMAT, Place};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -12,6 +12,7 @@ pub struct ReplicaConfig {
     /// Where each member was when this configuration was written. This member's own must be right.
     pub addresses: Vec<String>,
     /// This node is to replace the one at that address, as `member`. It has no effect once it has.
+    /// To repeat an earlier replacement, `@` and the `Replacement::since` of that node must follow.
     pub replaces: Option<String>,
     pub place: Place,
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
@@ -19,6 +20,9 @@ pub struct ReplicaConfig {
     /// The operator is forming a new group, so an empty disk is new rather than lost. It has no effect on a disk
     /// that holds a log, and is refused if a peer remembers an earlier disk. Set it for the first start only.
     pub bootstrap: bool,
+
+    /// The format that its directory is marked with, and that each peer has been told to require.
+    pub required_format: u32,
 
     /// The most log that is kept for a member that is away. One that falls further behind resyncs.
     pub log_retention_bytes: u64,
@@ -55,6 +59,7 @@ impl ReplicaConfig {
             place: Place::default(),
             seed,
             bootstrap: false,
+            required_format: OLDEST_FORMAT,
             log_retention_bytes: 1024 * MIB,
             entry_cache_bytes: 4 << 20,
             disk_reserve_bytes: 256 * MIB,

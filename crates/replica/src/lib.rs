@@ -45,6 +45,7 @@ pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
 pub use group_incarnation::GROUP_INCARNATION_KEY;
 pub use handover::RouterLinks;
+pub use membership::PAST_REPLACEMENT_PREFIX;
 pub use message::PeerMessage;
 pub use processor::ProcessorUse;
 pub use progress::{Progress, Unit};

@@ -18,8 +18,11 @@
 //!
 //! Invariant: a newcomer that stops because it is refused is not seated by an application that is still on its way.
 //! An application is accepted only if it names the primary's `Invitation`, and a refusal voids all that came before it.
+//!
+//! Invariant: a node that has been replaced does not come back by the flags that once seated it. On an empty directory those are all
+//! that is left of it, so the group records each replacement, and repeats one only for an application that names the present holder.
 
-use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, decode};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, VersionGate, decode};
 use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry};
 
 use crate::Replica;
@@ -30,6 +33,22 @@ use crate::message::{Application, Body, Invitation};
 const REFUSAL_FINAL: f64 = 3.0;
 /// In election timeouts. It applies at every heartbeat, so after a longer pause the refusals are counted afresh.
 const REFUSAL_LAPSES: f64 = 1.0;
+
+pub const PAST_REPLACEMENT_PREFIX: &[u8] = b"#replaced ";
+
+impl Application {
+    /// The address of the node to be replaced and, if it is given, the version that seated that node.
+    fn predecessor(&self) -> Option<(&str, Option<&str>)> {
+        let replaces = self.replaces.as_deref()?;
+        Some(replaces.split_once('@').map_or((replaces, None), |(address, since)| (address, Some(since))))
+    }
+
+    /// Of the row that says that this replacement has been made.
+    fn key(&self) -> Option<Vec<u8>> {
+        let (old, _) = self.predecessor()?;
+        Some([PAST_REPLACEMENT_PREFIX, format!("{} {old} {}", self.member, self.address).as_bytes()].concat())
+    }
+}
 
 /// An unbroken run of refusals.
 struct Refused {
@@ -251,25 +270,46 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else if application.invitation != Some(invitation) {
             self.send(member, Body::Invite(invitation));
         } else if self.may_propose() && !self.is_replacing() {
-            self.propose_membership(&self.membership().replacing(member, application.address));
+            let key =
+                application.key().filter(|_| VersionGate::PAST_REPLACEMENTS.is_open_at(self.config.required_format));
+            self.propose_membership(&self.membership().replacing(member, application.address), key.as_deref());
             self.counters.replacements_accepted += u64::from(application.replaces.is_some());
         }
     }
 
-    fn mistake_in(&self, Application { member, replaces, address, .. }: &Application) -> Option<String> {
+    fn mistake_in(&self, application @ Application { member, address, .. }: &Application) -> Option<String> {
         let (addresses, place) = (self.addresses(), member.0 as usize - 1);
         // This member's own configuration may have been brought up to date ahead of the replacement.
         let is_expected = self.membership().replacement(*member).is_none() && addresses.get(place) == Some(address);
-        match (addresses.get(place), replaces) {
-            (holder, _) if is_expected || holder == replaces.as_ref() => {}
+        let replaces = application.predecessor().map(|(address, _)| address);
+        match (addresses.get(place).map(String::as_str), replaces) {
+            (holder, _) if is_expected || holder == replaces => {}
             (Some(holder), Some(replaces)) => {
                 return Some(format!("member {member} is at {holder}, not at {replaces}"));
             }
             (Some(holder), None) => return Some(format!("member {member} is at {holder}; add --replaces {holder}")),
             (None, _) => return Some(format!("the group has no member {member}; to add one, leave out --replaces")),
         }
-        let other = addresses.iter().position(|taken| taken == address).filter(|other| *other != place)?;
-        Some(format!("{address} is the address of member {}", other + 1))
+        let other = addresses.iter().position(|taken| taken == address).filter(|other| *other != place);
+        let clash = other.map(|other| format!("{address} is the address of member {}", other + 1));
+        clash.or_else(|| self.unmeant_repeat(application))
+    }
+
+    fn unmeant_repeat(&self, application: &Application) -> Option<String> {
+        let (old, given) = application.predecessor()?;
+        let since = self.membership().replacement(application.member)?.since.to_string();
+        if given == Some(&since) {
+            return None;
+        }
+        match self.store.get(Table::Records, &application.key()?) {
+            Ok(None) => None,
+            Ok(Some(_)) => Some(format!(
+                "the node at {} has taken the place of {old} before, and has itself been replaced since; if it is meant \
+                 to do so again, start it with --replaces {old}@{since}",
+                application.address
+            )),
+            Err(error) => Some(format!("its record of replacements cannot be read: {error}")),
+        }
     }
 
     /// Until the newcomer has caught up, the others must make a majority.
@@ -304,7 +344,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         (next.version() > self.replacing.version && is_shut_out && !is_last_to_leave).then_some(index)
     }
 
-    pub(crate) fn propose_membership(&mut self, membership: &Membership) {
-        self.propose(membership_entry(membership));
+    pub(crate) fn propose_membership(&mut self, membership: &Membership, marker: Option<&[u8]>) {
+        self.propose(membership_entry(membership, marker));
     }
 }

@@ -328,6 +328,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.config.resync_bytes_per_second = config.resync_bytes_per_second;
     }
 
+    pub fn require_format(&mut self, version: u32) {
+        self.config.required_format = version;
+    }
+
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.store
     }

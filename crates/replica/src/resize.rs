@@ -129,7 +129,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn tend_size(&mut self) {
         let Size { members, voters } = self.size;
         if members == Membership::SIZE_MAX && voters < members && self.may_rely_on(members) {
-            self.propose_membership(&self.membership().resized(members, voters + 1));
+            self.propose_membership(&self.membership().resized(members, voters + 1), None);
         } else if members < Membership::SIZE_MAX && voters > FOUNDERS {
             self.ask_to_shrink();
         }
@@ -145,7 +145,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let kept = self.size.voters.min(self.size.members - 1);
         self.void_invitations();
-        self.propose_membership(&self.membership().resized(kept, kept));
+        self.propose_membership(&self.membership().resized(kept, kept), None);
     }
 
     /// Whether it can propose a change now, and the members up to this one are all well and level.

@@ -51,7 +51,8 @@ pub struct NodeArgs {
     #[arg(long, env = "WAYBILL_MACHINE", value_name = "NAME")]
     machine: Option<String>,
     /// Take the place of the member at this address, dead or alive, and copy the data from the others. Start on an
-    /// empty directory, with this node's own address in --members. It does no harm to leave this on afterwards
+    /// empty directory, with this node's own address in --members. It does no harm to leave this on afterwards.
+    /// To make the very same replacement a second time, add the `@NUMBER` that the group asks for
     #[arg(long, env = "WAYBILL_REPLACES", value_name = "HOST:PORT")]
     replaces: Option<String>,
     /// Form a new group. For each member's very first start only: with it, an empty disk counts as new, not as lost

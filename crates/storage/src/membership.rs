@@ -8,9 +8,13 @@ use crate::{Batch, Mutation, Table};
 /// The latest membership is also a row, so that a checkpoint carries it and every primary starts with it.
 pub const MEMBERSHIP_KEY: &[u8] = b"#roster";
 
-pub fn membership_entry(membership: &Membership) -> Bytes {
+/// It also puts an empty row under `marker`, if there is one.
+pub fn membership_entry(membership: &Membership, marker: Option<&[u8]>) -> Bytes {
     let mut batch = Batch::default();
     batch.push(Mutation::Put { table: Table::Records, key: MEMBERSHIP_KEY, value: &encode(membership) });
+    if let Some(key) = marker {
+        batch.push(Mutation::Put { table: Table::Records, key, value: &[] });
+    }
     batch.into_entry()
 }
 

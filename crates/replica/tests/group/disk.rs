@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
-use waybill_replica::GROUP_INCARNATION_KEY;
+use waybill_replica::{GROUP_INCARNATION_KEY, PAST_REPLACEMENT_PREFIX};
 use waybill_storage::{
     Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, MEMBERSHIP_KEY, Mark, MarkFile, Mutation,
     ReplicaStore, Rows, Scan, Store, StoreError, Table,
@@ -27,8 +27,8 @@ pub(crate) struct Image {
     pub(crate) staged: BTreeMap<String, Vec<u8>>,
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
-    /// The only other row that a replica reads. No checkpoint carries it.
-    pub(crate) membership: Option<Vec<u8>>,
+    /// The only other rows that a replica reads. No checkpoint carries them.
+    pub(crate) membership_rows: BTreeMap<Vec<u8>, Vec<u8>>,
     /// What reads of the log's files give, until they are told to go to the disk.
     pub(crate) cached: BTreeMap<FileNumber, Vec<u8>>,
     pub(crate) full: bool,
@@ -67,8 +67,12 @@ pub(crate) fn entry(write: u64) -> Bytes {
 }
 
 fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
-    let writes = rows_in(entry).filter(|(key, _)| ![GROUP_INCARNATION_KEY, MEMBERSHIP_KEY].contains(key));
+    let writes = rows_in(entry).filter(|(key, _)| *key != GROUP_INCARNATION_KEY && !is_of_membership(key));
     writes.map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
+}
+
+fn is_of_membership(key: &[u8]) -> bool {
+    key == MEMBERSHIP_KEY || key.starts_with(PAST_REPLACEMENT_PREFIX)
 }
 
 fn rows_in(entry: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -144,7 +148,7 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 impl Store for Disk {
     fn get(&self, _: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let image = self.0.borrow();
-        Ok(if key == GROUP_INCARNATION_KEY { image.store.2.clone() } else { image.membership.clone() })
+        Ok(if key == GROUP_INCARNATION_KEY { image.store.2.clone() } else { image.membership_rows.get(key).cloned() })
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
@@ -177,10 +181,8 @@ impl ReplicaStore for Disk {
         if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == GROUP_INCARNATION_KEY) {
             image.store.2 = Some(row.to_vec());
         }
-        if let Some((_, row)) =
-            entries.iter().rev().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == MEMBERSHIP_KEY)
-        {
-            image.membership = Some(row.to_vec());
+        for (key, row) in entries.iter().flat_map(|entry| rows_in(entry)).filter(|(key, _)| is_of_membership(key)) {
+            image.membership_rows.insert(key.to_vec(), row.to_vec());
         }
         image.store.0 = through;
         Some(Ok(()))

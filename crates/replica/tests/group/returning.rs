@@ -1,6 +1,6 @@
 //! Machines that come back after they were replaced, and members that miss a replacement.
 
-use waybill_protocol::Rule;
+use waybill_protocol::{NEWEST_FORMAT, Rule};
 
 use crate::chaos::{for_each_seed, loses_writes, recover};
 use crate::disk::Image;
@@ -128,4 +128,24 @@ fn so_it_does_when_it_hears_nobody_or_only_a_member_that_the_successor_does_not_
         group.write(10);
         assert_eq!(group.status(member).counters.proven_by_peers, 1);
     }
+}
+
+#[test]
+fn a_replacement_is_repeated_only_on_purpose() {
+    let mut group = Group::new(1, |config| config.required_format = NEWEST_FORMAT);
+    let mut is_seated = |address: &str, replaces: &str| {
+        group.members[2] = Default::default();
+        group.write(1);
+        (group.config.addresses[2], group.config.replaces) = (address.to_owned(), Some(replaces.to_owned()));
+        group.start(2);
+        group.members[2].may_be_turned_away = true;
+        group.run(10_000);
+        group.status(0).members[2] == address
+    };
+    assert!(is_seated("spare", "member-3") && is_seated("member-3", "spare"));
+    assert!(!is_seated("spare", "member-3"));
+    assert!(is_seated("spare", "member-3@2"));
+    assert!(!is_seated("member-3", "spare"));
+    assert!(is_seated("third", "spare") && is_seated("member-3", "third"));
+    assert!(!is_seated("spare", "member-3@2"));
 }
