@@ -210,7 +210,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::RequestCheckpoint { at_least, committed } => {
                 self.handle_checkpoint_request(from, at_least, committed)
             }
-            Body::PreparingCheckpoint => self.handle_preparing(from),
+            // It is no progress: the donor's disk may hang. One that is only slow keeps its checkpoint until its turn comes again.
+            Body::PreparingCheckpoint => {}
             Body::Offer(offer) => self.handle_offer(from, offer),
             Body::NoCheckpoint { checkpoint } => self.handle_no_checkpoint(from, checkpoint),
             Body::Fetch { chunk, length, staged } => self.handle_fetch(from, chunk, length, staged),

@@ -192,10 +192,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.send_to_all(&Body::Pin(is_moving.then_some(index)));
     }
 
-    pub(crate) fn handle_preparing(&mut self, from: MemberId) {
-        self.resync.heard_from(from, self.now);
-    }
-
     pub(crate) fn handle_no_checkpoint(&mut self, from: MemberId, checkpoint: Option<u64>) {
         if let Some(source) = self.resync.heard_from(from, self.now)
             && source.copy.as_ref().map(|copy| copy.offer.checkpoint) == checkpoint

@@ -45,6 +45,8 @@ pub(crate) struct Image {
     /// Every read of the log fails.
     pub(crate) is_unreadable: bool,
     pub(crate) overstates_checkpoints: bool,
+    /// How many more times it says that its checkpoint is not ready.
+    pub(crate) checkpoint_delays: u32,
     /// The test has told the replica that this store is damaged, and nothing has replaced it since.
     pub(crate) is_said_damaged: bool,
 }
@@ -200,6 +202,10 @@ impl ReplicaStore for Disk {
 
     fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError> {
         let mut image = self.0.borrow_mut();
+        if image.checkpoint_delays > 0 {
+            image.checkpoint_delays -= 1;
+            return Ok(None);
+        }
         let Some(bytes) = &image.checkpoint else {
             image.checkpoint = Some(encode(&image.store));
             return Ok(None);

@@ -115,3 +115,16 @@ fn two_damaged_stores_are_copied_from_a_laggard_that_lacks_their_last_commit() {
     group.write(10);
     group.settle();
 }
+
+#[test]
+fn a_donor_that_never_has_its_checkpoint_ready_is_passed_over_for_one_that_is_slow() {
+    let mut group = Group::new(1, tiny);
+    let [primary, away, donor] = group.roles();
+    group.crash(away);
+    group.write(2000);
+    group.members[donor].disk.0.borrow_mut().checkpoint_delays = u32::MAX;
+    group.members[primary].disk.0.borrow_mut().checkpoint_delays = 50;
+    group.start(away);
+    group.settle();
+    assert_eq!(group.status(away).counters.resyncs, 1);
+}
