@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use waybill_protocol::{Instant, LogIndex, MemberId};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership};
 
 pub(crate) struct Echoes {
     paths: Vec<Path>,
@@ -139,9 +139,17 @@ impl Echoes {
         if now < self.excused_until { self.excuse } else { Duration::ZERO }
     }
 
+    /// Among five, one peer may be gone, and those that are left still be a majority without the primary.
+    fn paths_that_count(&self) -> impl Iterator<Item = &Path> {
+        let may_spare_one = self.paths.len() + 1 == Membership::SIZE_MAX;
+        let gone = self.paths.iter().max_by_key(|path| path.rounds_unheard);
+        let gone = gone.filter(|path| may_spare_one && path.rounds_unheard > ROUNDS_UNHEARD_MAX).map(|path| path.peer);
+        self.paths.iter().filter(move |path| Some(path.peer) != gone)
+    }
+
     /// Whether the peers should start timing each other.
     pub(crate) fn are_all_doubtful(&self) -> bool {
-        self.paths.iter().all(|path| path.score >= DOUBTFUL)
+        self.paths_that_count().all(|path| path.score >= DOUBTFUL)
     }
 
     /// The lateness so far may have been everyone's.
@@ -151,17 +159,18 @@ impl Echoes {
 
     /// Since it was last acquitted.
     pub(crate) fn are_all_slow(&self) -> bool {
-        self.paths.iter().all(|path| path.is_slow && path.blame >= TO_BLAME)
+        self.paths_that_count().all(|path| path.is_slow && path.blame >= TO_BLAME)
     }
 
     /// Slow where some other peer is not, so that the fault is its own.
     pub(crate) fn is_laggard(&self, peer: MemberId) -> bool {
-        self.paths.iter().any(|path| path.peer == peer && path.is_slow) && !self.paths.iter().all(|path| path.is_slow)
+        self.paths.iter().any(|path| path.peer == peer && path.is_slow)
+            && !self.paths_that_count().all(|path| path.is_slow)
     }
 
     pub(crate) fn are_prompt_but_for(&self, primary: MemberId) -> bool {
         let is_prompt = |path: &Path| path.samples >= PROMPT_SAMPLES_MIN && path.score <= LATE_WEIGHT;
-        self.paths.iter().all(|path| path.peer == primary || is_prompt(path))
+        self.paths_that_count().all(|path| path.peer == primary || is_prompt(path))
     }
 }
 

@@ -117,15 +117,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let well = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let well = well.count();
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
-        let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
+        let answering = || leading.backups.iter().filter(|b| b.is_responsive());
+        let are_disks_quick = !answering().any(|b| b.health.disk_slow);
+        let is_slowest = self.syncer.is_too_slow_to_lead() && are_disks_quick;
         let trial = if self.echoes.are_all_doubtful() { RELIEF_MAX } else { RELIEF_TRIAL };
         self.handover.relieved_at.take_if(|at| self.now >= *at + trial);
-        if !leading.backups.iter().all(|b| b.health.prompt) {
+        if answering().count() <= self.peers_needed() || !answering().all(|b| b.health.prompt) {
             self.echoes.acquit();
         }
-        let is_sluggish = self.echoes.are_all_slow()
-            && !leading.backups.iter().any(|b| b.health.disk_slow)
-            && self.handover.relieved_at.is_none();
+        let is_sluggish = self.echoes.are_all_slow() && are_disks_quick && self.handover.relieved_at.is_none();
         let is_unwell = self.is_full_or_log_stalled() || is_slowest || is_sluggish;
         let must_go = self.handover.is_retiring() || self.is_full_or_log_stalled() || self.is_store_stuck();
         // Without its own disk the group needs a majority of the others, so it stays unless they are well. But a

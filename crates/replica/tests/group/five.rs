@@ -531,3 +531,14 @@ fn run_at_the_changes(seed: u64) {
     }
     recover_at_five(&mut group);
 }
+
+#[test]
+fn a_slow_primary_hands_over_while_one_member_is_down_but_not_while_two_are() {
+    for down in [1, 2] {
+        let (mut group, [primary, backups @ ..]) = five(1);
+        backups[..down].iter().for_each(|&member| group.crash(member));
+        (group.members[primary].delay_ms, group.write_every_ms) = (75, Some(10));
+        group.run(6000);
+        assert_eq!(group.primary() != Some(primary), down == 1);
+    }
+}
