@@ -7,6 +7,7 @@ mod disk;
 mod event_loop;
 mod format;
 mod intake;
+mod kept_directives;
 mod last_words;
 mod link_thread;
 mod log_writer;

@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use waybill_protocol::{Directives, GroupId};
 
-use super::{Mail, core_config};
+use super::{Mail, core_config, kept_directives};
 use crate::config::NodeConfig;
 use crate::control::{Control, Obeyed};
 use crate::mailbox::Mailbox;
@@ -59,14 +59,14 @@ impl Steward {
         let measured = (Instant::now(), processor_time());
         let mut thread = Thread { config, control, mailbox, facts: facts.clone(), measured };
         // It is only a copy: if it is missing or damaged, routers bring another within seconds.
-        if let Some(kept) = std::fs::read(thread.file()).ok().and_then(|json| serde_json::from_slice(&json).ok()) {
+        if let Some(kept) = std::fs::read(thread.file()).ok().and_then(|json| kept_directives::from_json(&json)) {
             thread.obey(kept);
         }
         thread.measure();
         process::spawn("steward", move || {
             loop {
                 let obeyed = inbox.recv_timeout(MEASURE_EVERY).ok().and_then(|directives| thread.obey(directives));
-                if let Some(Err(error)) = obeyed.map(|directives| thread.keep(&directives)) {
+                if let Some(Err(error)) = obeyed.map(|directives| thread.keep(directives)) {
                     tracing::warn!("{error:#}");
                 }
                 thread.measure();
@@ -104,8 +104,8 @@ impl Thread {
         Some(directives)
     }
 
-    fn keep(&self, directives: &Directives) -> anyhow::Result<()> {
-        crate::secrets::write(&self.file(), &serde_json::to_string(directives)?, 0o600)
+    fn keep(&self, directives: Directives) -> anyhow::Result<()> {
+        crate::secrets::write(&self.file(), &kept_directives::to_json(directives)?, 0o600)
     }
 
     fn measure(&mut self) {
