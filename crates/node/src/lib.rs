@@ -496,7 +496,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     /// Where to reach each member.
     pub fn addresses(&self) -> Vec<String> {
-        self.replica.addresses()
+        self.replica.addresses_to_call()
+    }
+
+    /// Only such a node's word on the required format counts. Nothing that another sends is stored.
+    pub fn is_from_own_group(&self, message: &PeerMessage) -> bool {
+        self.replica.is_from_own_group(message)
     }
 
     pub fn store(&self) -> &S {

@@ -27,7 +27,7 @@ use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreErr
 
 use crate::Replica;
 use crate::gate::Gate;
-use crate::message::{Application, Body, Invitation};
+use crate::message::{Application, Body, Invitation, PeerMessage};
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
@@ -85,6 +85,22 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Where each member is, as far as this one knows.
     pub fn addresses(&self) -> Vec<String> {
         self.membership().correct(&self.config.addresses[..Membership::FOUNDERS])
+    }
+
+    /// As `addresses`, but a lost disk that has heard of no membership tries all that it was given.
+    pub fn addresses_to_call(&self) -> Vec<String> {
+        if self.replacing.version == 0 && self.gate.is_lost() {
+            self.config.addresses.clone()
+        } else {
+            self.addresses()
+        }
+    }
+
+    /// Whether its sender is of this incarnation of the group, and not known to have been replaced.
+    pub fn is_from_own_group(&self, message: &PeerMessage) -> bool {
+        self.group_incarnation().is_some_and(|own| message.group_incarnation == Some(own))
+            && message.membership_version >= self.replacing.version
+            && !message.body.is_about_membership()
     }
 
     pub(crate) fn recall_membership(&mut self) {

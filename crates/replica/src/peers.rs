@@ -182,6 +182,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn probe_peers(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.told_membership = false);
+        for member in (self.group_size() + 1..=self.addresses_to_call().len()).map(|place| MemberId(place as u64)) {
+            if member != self.config.member {
+                self.send(member, Body::Membership(self.membership().clone()));
+            }
+        }
         if !self.is_member() {
             return self.ask_to_join_or_leave();
         }

@@ -172,6 +172,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if from.0 <= self.group_size() as u64 {
             self.witnesses.hear_both_clocks(now, from, theirs, message.sender.0);
         }
+        // A node that has been replaced, or is applying, goes by the same number as the member.
+        let is_from_member = !message.body.is_about_membership();
         let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
@@ -221,7 +223,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
             Body::Assurance { nonce } => self.handle_assurance(from, nonce),
         }
-        self.silence.hear(now, from, self.raft.leader_id == from.0);
+        if is_from_member {
+            self.silence.hear(now, from, self.raft.leader_id == from.0);
+        }
         relayed
     }
 

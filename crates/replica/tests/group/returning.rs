@@ -149,3 +149,33 @@ fn a_replacement_is_repeated_only_on_purpose() {
     assert!(is_seated("third", "spare") && is_seated("member-3", "third"));
     assert!(!is_seated("spare", "member-3@2"));
 }
+
+#[test]
+fn a_node_that_applies_for_a_silent_primarys_place_does_not_speak_for_it() {
+    let mut group = Group::new(1, |_| {});
+    let [primary, backup, _] = group.roles();
+    let term = group.status(primary).term;
+    group.members[primary].paused = true;
+    start_replacement(&mut group, primary);
+    for _ in 0..16 {
+        let now = group.now();
+        group.replica(backup).handle_complaint(now, term);
+        group.run(50);
+    }
+    assert_eq!(group.status(backup).counters.early_suspicions, 1);
+}
+
+#[test]
+fn an_empty_node_finds_its_group_through_the_fourth_and_fifth_members() {
+    let (mut group, _) = five(1);
+    group.crash(0);
+    cut(&mut group, &[0], &[1, 2]);
+    group.write(10);
+    while group.primary() > Some(2) {
+        let primary = group.primary().unwrap();
+        group.replica(primary).give_way(Some(waybill_protocol::MemberId(2)));
+        group.run(2000);
+    }
+    start_replacement(&mut group, 0);
+    group.run_until("it has heard who the members are", |group| group.status(0).members.len() == 5);
+}

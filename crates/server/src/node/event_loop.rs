@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
-use waybill_protocol::{MemberId, NodeMessage, Now, RouterMessage, encode};
+use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
 
 use super::disk::Disk;
 use super::format::RequiredFormat;
@@ -49,7 +49,8 @@ pub(super) struct EventLoop {
 
 /// What the links with other members have for the core.
 enum Arrival {
-    FromPeer(PeerMessage),
+    /// With the format that its sender requires.
+    FromPeer(LinkId, PeerMessage, u32),
     PeerLost(MemberId),
     /// From another member's watchdog.
     ForRouters(MemberId, NodeMessage),
@@ -169,8 +170,8 @@ impl EventLoop {
     }
 
     fn read_links(&mut self, instant: Instant, scratch: &mut [u8], arrivals: &mut Vec<Arrival>) {
-        let (required, mut has_new_peer) = (self.format.version(), false);
-        let Self { peers, intake, format, .. } = self;
+        let mut has_new_peer = false;
+        let Self { peers, intake, .. } = self;
         lock(&self.links).receive(instant, scratch, |link, party, event| {
             match (party, event) {
                 (Party::Router, event) => intake.push(link, event),
@@ -182,9 +183,11 @@ impl EventLoop {
                     MemberMessage::ForCore(message) if message.from != peer => {
                         return Err(net::invalid(format!("member {peer} sent a message as {}", message.from)));
                     }
-                    MemberMessage::ForCore(message) => arrivals.push(Arrival::FromPeer(message)),
+                    MemberMessage::ForCore(message) => {
+                        arrivals.push(Arrival::FromPeer(link, message, peers.format_of(link)))
+                    }
                     MemberMessage::ForRouters(message) => arrivals.push(Arrival::ForRouters(peer, message)),
-                    MemberMessage::RequireFormat(version) => format.raise(version)?,
+                    MemberMessage::RequireFormat(version) => peers.note_format(link, version),
                 },
                 (Party::Node(_, peer), LinkEvent::Down) => {
                     arrivals.extend(peers.remove(peer, link).then_some(Arrival::PeerLost(peer)));
@@ -192,7 +195,7 @@ impl EventLoop {
             }
             Ok(())
         });
-        if has_new_peer || self.format.version() > required {
+        if has_new_peer {
             for links in [&self.links, self.link_thread.links()] {
                 announce(&mut self.core, &mut lock(links), &self.format);
             }
@@ -218,7 +221,16 @@ impl EventLoop {
         let all_links = || [&self.links, self.link_thread.links()].into_iter().map(|links| lock(links));
         for arrival in arrivals.drain(..) {
             match arrival {
-                Arrival::FromPeer(message) => core.handle_peer_message(now, message),
+                Arrival::FromPeer(link, message, format) => {
+                    if format > self.format.version() && core.is_from_own_group(&message) {
+                        if let Err(error) = self.format.raise(format) {
+                            lock(&self.links).fail(link, error);
+                            continue;
+                        }
+                        all_links().for_each(|mut links| announce(core, &mut links, &self.format));
+                    }
+                    core.handle_peer_message(now, message)
+                }
                 Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
                 Arrival::ForRouters(from, message) => {
                     let relayed = NodeMessage::Relayed { from, message: encode(&message).into() };

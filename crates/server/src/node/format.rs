@@ -2,7 +2,7 @@
 //!
 //! Invariant: the directory is marked before the node stores anything that an older build could not read. A router has every member
 //! raise it before their group logs the version. A member that has since lost its disk hears of it from each peer, ahead of any
-//! entry or checkpoint.
+//! entry or checkpoint. A node of another cluster, or one that has been replaced, is not obeyed.
 
 use std::io;
 use std::path::{Path, PathBuf};

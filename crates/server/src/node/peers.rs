@@ -16,13 +16,15 @@ pub(super) struct Peers {
     group: GroupId,
     own: MemberId,
     links: BTreeMap<MemberId, BTreeSet<LinkId>>,
+    /// What the node on each link has said that it requires.
+    formats: BTreeMap<LinkId, u32>,
     /// The membership that the calls were last arranged for, unless a link has come or gone since.
     arranged_for: Option<u32>,
 }
 
 impl Peers {
     pub(super) fn new(group: GroupId, own: MemberId) -> Self {
-        Self { group, own, links: BTreeMap::new(), arranged_for: None }
+        Self { group, own, links: BTreeMap::new(), formats: BTreeMap::new(), arranged_for: None }
     }
 
     pub(super) fn add(&mut self, peer: MemberId, link: LinkId) {
@@ -33,7 +35,16 @@ impl Peers {
     /// Whether it was the last with that peer.
     pub(super) fn remove(&mut self, peer: MemberId, link: LinkId) -> bool {
         self.arranged_for = None;
+        self.formats.remove(&link);
         self.links.get_mut(&peer).is_some_and(|links| links.remove(&link) && links.is_empty())
+    }
+
+    pub(super) fn note_format(&mut self, link: LinkId, version: u32) {
+        self.formats.insert(link, version);
+    }
+
+    pub(super) fn format_of(&self, link: LinkId) -> u32 {
+        self.formats.get(&link).copied().unwrap_or(0)
     }
 
     pub(super) fn links_with(&self, peer: MemberId) -> impl Iterator<Item = LinkId> {
