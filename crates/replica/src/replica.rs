@@ -72,6 +72,8 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) donation: Option<Donation>,
 
     next_tick: Instant,
+    /// While it times echoes, it also asks to run then. A member that stalls from each tick until the next misses no other timer.
+    check_in_due: Option<Instant>,
     pub(crate) counters: Counters,
     pub(crate) events: crate::events::Events,
     fatal: Option<Fatal>,
@@ -135,6 +137,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             rot_timers: RotTimers::new(now),
             donation: None,
             next_tick: now,
+            check_in_due: None,
             counters: Counters::default(),
             events: Default::default(),
             fatal: None,
@@ -235,11 +238,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.fatal.is_some() {
             return;
         }
+        let check_in = self.check_in_due.take_if(|due| *due <= now);
         if now >= self.next_tick {
             let overdue = now - self.next_tick;
             self.excuse_own_stall(overdue);
             self.next_tick = now + self.config.heartbeat;
-            self.tick(overdue);
+            self.tick(check_in.map_or(overdue, |due| now - due));
+            self.check_in_due = self.is_timing_echoes().then(|| now + self.config.heartbeat / 3);
         }
         if self.gate.is_open() {
             self.apply_committed();
@@ -283,6 +288,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.next_tick;
         }
         let deadlines = [
+            self.check_in_due,
             self.apply_at(),
             self.leading.is_none().then_some(self.election.deadline),
             self.silence.verdict_due(MemberId(self.raft.leader_id)),

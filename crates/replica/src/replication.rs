@@ -439,13 +439,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let backups = self.leading.iter().flat_map(|leading| &leading.backups);
         let backups_wait = backups.map(|backup| backup.health.processor_wait).min();
         let excuse = self.processor.judge_excuse(self.now, backups_wait);
-        if self.leading.is_some() || self.is_asked_to_time_peers() {
+        if self.is_timing_echoes() {
             let round = self.echoes.begin_round(self.now, overdue, excuse, self.majority_committed());
             self.witnesses.note_question(round);
             self.send_to_all(&Body::RequestEcho { round });
         } else {
             self.echoes.forget(|_| true);
         }
+    }
+
+    pub(crate) fn is_timing_echoes(&self) -> bool {
+        self.leading.is_some() || self.is_asked_to_time_peers()
     }
 
     fn is_asked_to_time_peers(&self) -> bool {

@@ -373,3 +373,20 @@ fn an_emptied_machine_relieves_a_primary_that_must_go_but_not_one_that_is_slow()
     group.run(10_000);
     assert!(backups.contains(&group.primary().unwrap()));
 }
+
+/// Its timer is then never late, and each echo returns within the burst that asked for it.
+#[test]
+fn a_primary_that_stalls_in_step_with_its_heartbeat_hands_over() {
+    for stall_ms in [145, 160, 180] {
+        let mut group = busy_group(4);
+        let [old, ..] = group.roles();
+        group.write_every_ms = None;
+        for _ in 0..30 {
+            group.members[old].paused = true;
+            group.run(stall_ms);
+            group.members[old].paused = false;
+            group.run(5);
+        }
+        assert_ne!(group.primary(), Some(old), "stalls of {stall_ms} ms");
+    }
+}
