@@ -20,6 +20,8 @@ under terms that the group may have used too, and Raft takes two entries with th
 A true passage of the gate leaves its disk generation, with a random draw, in every majority. A false one leaves it in none. That tells a laggard from a fork in one round trip,
 and with no new message: the question is a probe that claims no generation, which a build of format 30 answers too.
 
+An operator who vouches for an old disk may give up a membership, so routers do follow an earlier one in a later era. The catalog keeps the era in `roster_term`, behind the gate `MEMBERSHIP_TERMS`.
+
 **The model** (`model/src/returning.rs`) has four stories: a replacement and then growth; a name that is taken and then a replacement; an address that is used again; and a laggard among five.
 Every property holds in their 31,842 states. Each of five rules breaks one when it is left out. Without the routers' rule, or without the members' doubt, it is the old design, and a read misses the write.
 

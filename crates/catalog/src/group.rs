@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Membership};
+use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Membership, Term};
 
 use crate::fields::{list, list_if_any, malformed, number};
 
@@ -22,6 +22,8 @@ pub struct GroupEntry {
     pub addresses: Vec<String>,
     /// Of the group's membership, when `addresses` were last corrected by it. The group has the last word.
     pub membership_version: u32,
+    /// A term of the latest era in which the group is known to have had that version.
+    pub membership_term: Term,
     /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
     pub joining: bool,
     pub standing: Standing,
@@ -86,7 +88,7 @@ impl GroupEntry {
     pub fn to_document(&self) -> RawDocumentBuf {
         let mut addresses = RawArrayBuf::new();
         self.addresses.iter().for_each(|address| addresses.push(address.as_str()));
-        rawdoc! {
+        let mut document = rawdoc! {
             "_id": i64::from(self.id.0),
             "name": Self::name_of(self.id),
             "founding": self.group_incarnation.0.cast_signed(),
@@ -98,7 +100,11 @@ impl GroupEntry {
             "standing": self.standing.name(),
             "key_zones": self.key_zones.iter().map(String::as_str).collect::<RawArrayBuf>(),
             "key_zones_ever": self.key_zones_ever.iter().map(String::as_str).collect::<RawArrayBuf>(),
+        };
+        if self.membership_term.0 > 0 {
+            document.append(bson::cstr!("roster_term"), self.membership_term.0.cast_signed());
         }
+        document
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
@@ -113,6 +119,7 @@ impl GroupEntry {
             losses: number(document, "losses")?,
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
             membership_version: number(document, "roster_version")?,
+            membership_term: Term(number(document, "roster_term").unwrap_or(0)),
             joining: document.get_bool("joining")?,
             standing: standing.ok_or_else(|| malformed("standing"))?,
             key_zones: names("key_zones")?,

@@ -22,6 +22,8 @@ impl VersionGate {
     pub const SUPPLIED_UPSERTS: Self = Self(31);
     /// Every router registers in the catalog before it commits anything.
     pub const ROUTERS_REGISTER: Self = Self(31);
+    /// A group's `roster_term`, in the catalog.
+    pub const MEMBERSHIP_TERMS: Self = Self(31);
     /// A row for each replacement of a member that has been made.
     pub const PAST_REPLACEMENTS: Self = Self(31);
     #[cfg(feature = "next-format")]

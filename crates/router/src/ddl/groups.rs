@@ -107,6 +107,7 @@ impl Ddl {
                         losses: 0,
                         addresses,
                         membership_version: 0,
+                        membership_term: Default::default(),
                         joining: true,
                         standing,
                         key_zones: Default::default(),

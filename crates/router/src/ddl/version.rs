@@ -15,8 +15,8 @@ use super::Ddl;
 use crate::commit::HoldPoint;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
+use crate::routing::CLUSTER_VERSION_ID;
 
-const ID: &str = "clusterVersion";
 /// For a member that has only just started, or joined.
 const LINK_WAIT: Duration = Duration::from_secs(5);
 const LINK_PAUSE: Duration = Duration::from_millis(20);
@@ -34,13 +34,6 @@ impl Operation {
 }
 
 impl Ddl {
-    /// What a router's gates go by. It only rises, so a gate that has been found open need not be asked again.
-    pub(crate) async fn cluster_version(&self) -> Result<u32, Cause> {
-        let found = self.read_catalog(Settings, rawdoc! { "_id": ID }).await?;
-        let recorded = found.first().map(|it| trusted(it).get_i64("version")).transpose()?;
-        Ok(OLDEST_FORMAT.max(recorded.unwrap_or(0) as u32))
-    }
-
     async fn versions(&self) -> Result<RawDocumentBuf, Cause> {
         let (version, mut groups) = (self.cluster_version().await?, bson::RawArrayBuf::new());
         for group in self.catalog_and_groups().await? {
@@ -78,7 +71,7 @@ impl Ddl {
             self.park(HoldPoint::FinalizeLogged, &[]).await;
         }
         let change = rawdoc! { "$max": { "version": i64::from(version) } };
-        self.upsert_in_catalog(Settings, rawdoc! { "_id": ID }, change).await
+        self.upsert_in_catalog(Settings, rawdoc! { "_id": CLUSTER_VERSION_ID }, change).await
     }
 
     /// For a cluster that is about to list its first group. It has no older build to go back to, unless some process still runs one.

@@ -11,7 +11,7 @@ use waybill_protocol::{GroupId, Membership};
 
 use super::Routing;
 use crate::error::{Cause, Result};
-use crate::runtime::{Vintage, lock};
+use crate::runtime::lock;
 
 /// Each group's addresses, which of them have been removed, and whether any has been in a key zone.
 #[derive(Default)]
@@ -56,8 +56,7 @@ impl Routing {
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
-            let vintage = Vintage { version: entry.membership_version, ..Vintage::default() };
-            self.note_vintage(entry.id, entry.group_incarnation, vintage);
+            self.compare_vintages(entry);
             if self.process().group_incarnations.list(entry, self.floor()) {
                 self.forget_membership(entry.id);
             }

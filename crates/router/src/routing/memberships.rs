@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_protocol::{GroupId, GroupIncarnation, Membership};
+use waybill_protocol::{GroupId, GroupIncarnation, Membership, VersionGate};
 
 use super::{Chore, Routing};
 use crate::runtime::{Vintage, lock};
@@ -23,10 +23,35 @@ pub(crate) struct Memberships {
 }
 
 impl Routing {
-    pub(crate) fn note_vintage(&self, group: GroupId, group_incarnation: GroupIncarnation, vintage: Vintage) {
+    /// Returns the latest that is now known.
+    pub(crate) fn note_vintage(
+        &self,
+        group: GroupId,
+        group_incarnation: GroupIncarnation,
+        vintage: Vintage,
+    ) -> Vintage {
         let mut vintages = lock(&self.process().memberships.vintages);
         let known = vintages.entry((group, group_incarnation)).or_default();
         *known = vintage.max(*known);
+        *known
+    }
+
+    /// Takes the catalog's word, and tells it of a later era. Or that vouching would excuse every earlier membership.
+    pub(super) fn compare_vintages(&self, entry: &GroupEntry) {
+        let listed = Vintage { version: entry.membership_version, term: entry.membership_term };
+        let known = self.note_vintage(entry.id, entry.group_incarnation, listed);
+        if known.version > listed.version || !known.term.was_vouched_since(listed.term) {
+            return;
+        }
+        let (id, founding) = (i64::from(entry.id.0), entry.group_incarnation.0.cast_signed());
+        let filter = rawdoc! { "_id": id, "founding": founding, "roster_version": i64::from(known.version) };
+        let update = rawdoc! { "$max": { "roster_term": known.term.0.cast_signed() } };
+        self.start_chore(Chore::RecordMembership(entry.id), async |worker| {
+            if VersionGate::MEMBERSHIP_TERMS.is_open_at(worker.cluster_version().await?) {
+                worker.replace_in_catalog(SystemCollection::Groups, filter, update).await?;
+            }
+            Ok(())
+        });
     }
 
     /// The latest of the incarnation that is listed.

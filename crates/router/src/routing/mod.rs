@@ -7,6 +7,7 @@
 mod bookmark;
 mod call;
 mod catalog;
+mod cluster_version;
 mod collection_ids;
 mod copies;
 mod dating;
@@ -32,6 +33,7 @@ use std::sync::atomic::AtomicU64;
 use waybill_protocol::{CollectionId, GroupId};
 
 pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
+pub(crate) use self::cluster_version::CLUSTER_VERSION_ID;
 use self::directory::Directory;
 use self::group_incarnations::GroupIncarnations;
 use self::key::Secrets;

@@ -39,3 +39,11 @@ fn an_earlier_membership_is_followed_only_once_an_operator_has_vouched_for_it() 
     cluster.vouch_for(G0, cluster.store_of(G0));
     assert_eq!([1, 2].map(|router| read(&mut cluster, router).is_ok()), [true; 2]);
 }
+
+#[test]
+fn a_vouching_from_before_the_replacement_is_no_excuse() {
+    let mut cluster = one_group();
+    cluster.vouch_for(G0, cluster.store_of(G0));
+    replace_and_forget(&mut cluster);
+    assert_eq!([1, 2].map(|router| read(&mut cluster, router).is_ok()), [false; 2]);
+}
