@@ -276,7 +276,7 @@ fn seen(state: &State) -> [Option<Writes>; 2] {
 
 #[test]
 fn a_transaction_is_fresh_in_the_groups_that_it_touches() {
-    crate::report(Freshness { jump: 2, without: None });
+    crate::report(Freshness { jump: 3, without: None });
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn main() {
     report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
-    report(freshness::Freshness { jump: 4, without: None });
+    report(freshness::Freshness { jump: 6, without: None });
     report(read_locks::ReadLocks { without: None });
     report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, beyond: None, without: None });
     report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
