@@ -112,7 +112,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             if frees_space {
                 self.applier.dropped_at = self.applied();
             }
-            self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
+            self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| self.has_reached(beat));
             self.settle_proposals();
         }
     }

@@ -392,6 +392,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// An index alone does not show it: a history that was given up may be longer than the group's, but ends in an earlier term.
+    pub(crate) fn has_reached(&self, heartbeat: Heartbeat) -> bool {
+        let Heartbeat { target, committed, .. } = heartbeat;
+        self.applied() >= target && (self.applied() < committed.index || self.log().end().term >= committed.term)
+    }
+
     pub(crate) fn handle_heartbeat(&mut self, from: MemberId, heartbeat: Heartbeat) {
         let Heartbeat { term, commit, committed, target, base, .. } = heartbeat;
         if term >= self.term() {
@@ -406,7 +412,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.following.kept_up_at = self.now;
             }
             // Under load a backup is always a little behind the latest heartbeat.
-            self.following.caught_up |= self.applied() >= previous.unwrap_or(heartbeat).target;
+            self.following.caught_up |= self.has_reached(previous.unwrap_or(heartbeat));
         }
         // raft-rs would panic. No sound primary says this, so it is not believed at all.
         let commit = if commit <= self.log().end().index { commit } else { LogIndex(0) };

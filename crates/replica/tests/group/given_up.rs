@@ -383,3 +383,17 @@ fn a_member_that_has_dropped_its_log_for_an_earlier_copy_elects_no_laggard() {
         group.settle();
     }
 }
+
+#[test]
+fn a_longer_history_that_was_given_up_does_not_pass_for_having_caught_up() {
+    let (mut group, holder, _) = vouched_for_an_old_disk(1, 1 << 30, true);
+    group.write(1);
+    group.members[holder].disk.0.borrow_mut().has_no_room_aside = true;
+    group.start(holder);
+    for _ in 0..5000 {
+        group.run(1);
+        assert_eq!(group.status(holder).state, waybill_replica::State::Recovering);
+    }
+    group.members[holder].disk.0.borrow_mut().has_no_room_aside = false;
+    rejoin(&mut group, holder);
+}
