@@ -76,3 +76,21 @@ def test_db_admin_can_put_no_question_to_a_value(db, user):
     with fails(197):
         own.invoices.create_index("total", uniqe=True)
     own.command("createIndexes", "invoices", indexes=[index])
+
+
+@pytest.mark.parametrize(
+    "stages",
+    [
+        [{"$sort": {"pay": 1}}, {"$set": {"twice": {"$add": ["$pay", "$pay"]}}}, {"$match": {"twice": 2}}],
+        [{"$unwind": "$tags"}],
+        [{"$match": {"name": {"$regex": "d"}}}],
+    ],
+)
+def test_a_costly_filter_is_never_tried_on_what_a_view_drops(db, holder, stages):
+    db.staff.insert_many([{"_id": 1, "pay": 1, "name": "ada", "tags": [1]}, {"_id": 2, "pay": 9, "pages": list(range(1000))}])
+    db.create_collection("directory", viewOn="staff", pipeline=stages)
+    own, costly = holder(directory="find"), {"$or": [{"pay": 1}, *({"pages": {"$lt": -number}} for number in range(8000))]}
+    assert [it["_id"] for it in own.directory.find(costly)] == [1]
+    union = [{"$limit": 1}, {"$unionWith": {"coll": "directory", "pipeline": [{"$match": costly}, {"$skip": 0}]}}]
+    assert [it["_id"] for it in own.directory.aggregate(union)] == [1, 1]
+    assert own.directory.find(skip=1).to_list() == []

@@ -51,7 +51,8 @@ pub use memory::{Reservation, Resources, Scratch, ScratchFile};
 pub use metadata::Measured;
 pub use pipeline::PARSED_GROWTH;
 pub use pipeline::{
-    Access, Destination, Environment, Feed, Host, Merge, Partial, Pipeline, Source, Task, Unmatched, namespaces,
+    Access, Destination, Environment, Feed, Host, Merge, Partial, Pipeline, Source, Task, Unmatched, lets_filters_past,
+    namespaces,
 };
 pub use projection::Projection;
 pub use regex::PatternMeter;

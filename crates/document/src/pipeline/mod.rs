@@ -52,6 +52,7 @@ pub use self::{
     destination::{Destination, Merge, Unmatched},
     namespaces::{Access, namespaces},
     partial::Partial,
+    reorder::lets_filters_past,
     source::Source,
 };
 use crate::{

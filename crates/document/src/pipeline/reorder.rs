@@ -3,6 +3,8 @@
 //! Invariant: if the stages succeed as they are written, they give the same documents in the same order when rearranged.
 //! They may succeed where they would have failed, since fewer documents reach some of them.
 
+use bson::RawDocument;
+
 use super::{Reshape, stages::Spec};
 use crate::{
     Result,
@@ -25,6 +27,18 @@ pub(super) fn reorder<'a>(specs: &[Spec<'a>]) -> Option<Vec<(&'a str, ValueBuf)>
     let mut stages = Stages::default();
     work::within(work::remaining() / 16, || specs.iter().try_for_each(|&spec| stages.add(spec))).ok()?;
     stages.has_moved.then(|| stages.list.into_iter().map(|stage| (stage.name, stage.operand)).collect())
+}
+
+/// Whether a later filter might be tried on a document that these stages drop. It would then tell of that document by
+/// whether it passes the limit on work. A leading filter is safe if it keeps its place ahead of those that join it.
+pub fn lets_filters_past<'a>(stages: impl Iterator<Item = &'a RawDocument>) -> bool {
+    let keeps_its_place = |(name, operand): &Spec| {
+        let is_plain = |it: &Condition| !it.may_fail() && !matches!(it, Condition::Special(_));
+        *name == "$match"
+            && work::bounded(|| Parser::TOP_LEVEL.filter(*operand)).is_ok_and(|it| it.conjuncts().iter().all(is_plain))
+    };
+    let mut rest = stages.flat_map(|stage| Value::from(stage).fields()).skip_while(keeps_its_place);
+    rest.any(|(name, _)| !matches!(name, "$project" | "$addFields" | "$set" | "$unset" | "$lookup" | "$sort"))
 }
 
 #[derive(Default)]

@@ -169,7 +169,7 @@ impl Operation {
         let mut others = others.map(|(other, _)| other).collect();
         let (resolved, mut views) = (Box::pin(self.resolve_joined_views(&mut others)).await?, BTreeMap::new());
         for (name, view) in &resolved {
-            views.insert(name.clone(), Arc::new((view.source.clone(), bind(&variables, &view.stages)?)));
+            views.insert(name.clone(), Arc::new((view.source.clone(), bind(&variables, &self.stages_of_view(view))?)));
         }
         let own = Some(namespace).filter(|_| collection != NO_COLLECTION || given.contains_key(namespace));
         let (resources, seed) = (self.resources(), self.worker.random());

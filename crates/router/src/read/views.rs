@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::{Route, database_of};
-use waybill_document::{Code, Collation, field, trusted};
+use waybill_document::{Code, Collation, field, lets_filters_past, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::commands::Find;
@@ -29,7 +29,7 @@ impl Operation {
     ) -> Result<(Batch, Collation), Cause> {
         let resolved = self.resolve_met_view(namespace).await?;
         let collation = resolved.collation_for(collation)?;
-        let (all, hint) = ([&resolved.stages, stages].concat(), self.hint_beneath(&resolved, hint)?);
+        let (all, hint) = ([&self.stages_of_view(&resolved), stages].concat(), self.hint_beneath(&resolved, hint)?);
         let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new(), collation).await;
         // What was taken for the collection beneath it may have become a view.
         if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
@@ -46,6 +46,12 @@ impl Operation {
     /// Otherwise its user may learn only what the view returns.
     pub(super) fn sees_beneath(&self, view: &Resolved) -> bool {
         self.may_read.as_ref().is_none_or(|may_read| may_read(&view.source))
+    }
+
+    /// With a limit that nothing reaches, if its reader's filters must be kept from what it drops: none is moved past one.
+    pub(super) fn stages_of_view(&self, view: &Resolved) -> Vec<Document> {
+        let needs_barrier = !self.sees_beneath(view) && lets_filters_past(view.stages.iter().map(|it| trusted(it)));
+        view.stages.iter().cloned().chain(needs_barrier.then(|| shared(rawdoc! { "$limit": i64::MAX }))).collect()
     }
 
     /// The index would give away the order of a hidden field, and a sparse one who has it. `$natural` names none.
