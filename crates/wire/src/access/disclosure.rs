@@ -9,7 +9,8 @@ use super::privileges::{Need, need_of};
 use crate::call::Call;
 
 /// Those that ask nothing about a value.
-const BLIND_INDEX_OPTIONS: &str = "2dsphereIndexVersion background clustered collation default_language expireAfterSeconds global \
+const BLIND_INDEX_OPTIONS: &str = "2dsphereIndexVersion background clustered coarsestIndexedLevel collation \
+    default_language dropDups expireAfterSeconds finestIndexedLevel global \
     hidden key language_override name ns prepareUnique sparse textIndexVersion unique v weights wildcardProjection";
 
 impl Call<'_> {
