@@ -423,6 +423,11 @@ fn shapes_draw_on_the_budget() {
     assert_eq!(matches(test("$geoWithin", polygon(400, 0.001, 0.0)), polygon(400, 0.001, 0.0)), Ok(true));
     assert_eq!(matches(test("$geoIntersects", polygon(3000, 9.99, 0.0)), polygon(3000, 9.99, 0.5)), Ok(true));
     assert_eq!(matches(test("$geoIntersects", line(50_000, 9.0)), line(50_000, 8.0)), Ok(true));
+    let circle = |radius: f64| {
+        let turns = (0..50_000).map(|at| (f64::from(at) / 8000.0).sin_cos());
+        doc! { "type": "LineString", "coordinates": Vec::from_iter(turns.map(|(y, x)| vec![radius * x, radius * y])) }
+    };
+    assert_eq!(matches(test("$geoIntersects", circle(9.0)), circle(8.0)), Err(BUDGET));
     assert!(keyed(doc! { "key": { "a": "2dsphere" } }, polygon(10_000, 10.0, 0.0)).is_ok());
     assert!(keyed(doc! { "key": { "a": "2dsphere" } }, line(10_000, 10.0)).is_ok());
 }
@@ -482,6 +487,9 @@ fn words_and_collations_draw_on_the_budget() {
     assert_eq!(keyed(collated.clone(), "\u{fdfa}".repeat(1 << 17)), Ok(1));
     assert_eq!(keyed(collated.clone(), format!("a{}", "\u{301}\u{323}".repeat(1 << 10))), Ok(1));
     assert_eq!(keyed(collated, "\u{f71}".repeat(1 << 15)), Err(BUDGET));
+    let hungarian = doc! { "key": { "a": 1 }, "collation": { "locale": "hu" } };
+    assert_eq!(keyed(hungarian.clone(), "D".repeat(1 << 20)), Ok(1));
+    assert_eq!(keyed(hungarian, "D".repeat(16_000_000)), Err(BUDGET));
     let numeric = doc! { "key": { "a": 1 }, "collation": { "locale": "en", "numericOrdering": true } };
     assert_eq!(keyed(numeric, "1".repeat(1 << 20)), Ok(1));
     assert_eq!(keyed(doc! { "key": { "$**": 1 } }, fields(100_000, 1)), Ok(100_000));

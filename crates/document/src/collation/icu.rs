@@ -27,6 +27,10 @@ const MAX_VARIABLES: [MaxVariable; 2] = [MaxVariable::Punctuation, MaxVariable::
 const BYTE_WORK: usize = 16;
 /// One outside ASCII may stand for many letters.
 const CHARACTER_WORK: usize = 128;
+/// A letter that may begin a contraction, as "d" does in Hungarian.
+const CONTRACTION_WORK: usize = 160;
+/// Locales in which no ASCII letter does.
+const UNTAILORED: [&str; 10] = ["en", "en_US", "de", "fr", "fr_CA", "it", "nl", "pt", "id", "ms"];
 const KEPT_MAX: usize = 16;
 
 thread_local! {
@@ -48,7 +52,8 @@ pub(crate) fn append_key(text: &[u8], out: &mut Vec<u8>) {
 }
 
 fn work_for(text: &[u8]) -> usize {
-    let (mut work, mut marks) = (BYTE_WORK * text.len(), 0);
+    let may_contract = !UNTAILORED.contains(&Collation::current().rules_name().unwrap_or_default());
+    let (mut work, mut marks) = (if may_contract { CONTRACTION_WORK } else { BYTE_WORK } * text.len(), 0);
     if !text.is_ascii() {
         for it in String::from_utf8_lossy(text).chars() {
             // A contraction may pass over combining marks, so each of a run can be tried with every later one.
