@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use waybill_protocol::{Collection, CollectionId, Document, LogIndex, ParticipantList, Timestamp};
+use waybill_document::{KeyPattern, trusted};
+use waybill_protocol::{Collection, CollectionId, Document, GroupId, LogIndex, ParticipantList, Timestamp};
 use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table, split_version};
 
 use crate::base::halt::{damaged, decode_row};
 use crate::base::keys::{self, DocumentKey};
 use crate::data::documents::{DocumentScan, Version, load};
+use crate::data::orphan_ranges::OrphanRanges;
 use crate::log::overlay::{Overlay, View};
 use crate::txn::record::{Staged, prepared_in};
 
@@ -16,7 +18,10 @@ use crate::txn::record::{Staged, prepared_in};
 pub struct Salvage<'a> {
     store: &'a dyn Store,
     overlay: Overlay,
-    namespaces: BTreeMap<CollectionId, String>,
+    /// The last of each that had a name.
+    definitions: BTreeMap<CollectionId, Collection>,
+    /// Known if it has ever taken part in a move.
+    group: Option<GroupId>,
     /// Absent if nobody knows which entries were given up, so that any document may have been.
     touched: Option<Touched>,
 }
@@ -47,11 +52,12 @@ impl<'a> Salvage<'a> {
         first: Option<LogIndex>,
     ) -> Result<Self, StoreError> {
         let touched = first.map(|_| Touched::default());
-        let mut salvage = Self { store, overlay: Overlay::default(), namespaces: BTreeMap::new(), touched };
+        let mut salvage =
+            Self { store, overlay: Overlay::default(), definitions: BTreeMap::new(), group: None, touched };
         let [start, end] = keys::COLLECTIONS;
         let mut rows = store.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
         while rows.advance()? {
-            salvage.learn_name(rows.value())?;
+            salvage.learn_definition(rows.value())?;
         }
         for (index, entry) in entries {
             for mutation in Batch::mutations(entry) {
@@ -61,10 +67,13 @@ impl<'a> Salvage<'a> {
         Ok(salvage)
     }
 
-    fn learn_name(&mut self, row: &[u8]) -> Result<(), StoreError> {
+    fn learn_definition(&mut self, row: &[u8]) -> Result<(), StoreError> {
         let collection: Collection = decode_row(row)?;
+        if let Some(row) = self.store.get(Table::Records, &keys::orphan_ranges(collection.id))? {
+            self.group = self.group.or(decode_row::<OrphanRanges>(&row)?.group());
+        }
         if !collection.is_suspended() {
-            self.namespaces.insert(collection.id, collection.namespace);
+            self.definitions.insert(collection.id, collection);
         }
         Ok(())
     }
@@ -82,7 +91,10 @@ impl<'a> Salvage<'a> {
                 touched.into_iter().for_each(|touched| _ = touched.records.insert(key.to_vec()));
                 self.overlay.replay(Table::Records, key, Some(value));
                 if key.starts_with(keys::COLLECTIONS[0]) {
-                    self.learn_name(value)?;
+                    self.learn_definition(value)?;
+                } else if self.group.is_none() && self.definitions.keys().any(|&id| *key == keys::orphan_ranges(id)[..])
+                {
+                    self.group = decode_row::<OrphanRanges>(value)?.group();
                 }
             }
             Mutation::Delete { table: Table::Records, key } => self.overlay.replay(Table::Records, key, None),
@@ -97,18 +109,35 @@ impl<'a> Salvage<'a> {
         visit: &mut dyn FnMut(SalvagedWrite<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let view = self.overlay.view(self.store);
+        let mut show = |key: &DocumentKey, latest| {
+            let write = self.written(view, key, latest);
+            if self.clears_orphan(key, &write) { Ok(()) } else { visit(write) }
+        };
         if let Some(touched) = &self.touched {
             for key in &touched.documents {
-                visit(self.written(view, key, load(view, key, Timestamp::MAX)))?;
+                show(key, load(view, key, Timestamp::MAX))?;
             }
         } else {
             let end = keys::prefix_end(&keys::collection_prefix(CollectionId(u32::MAX)));
             let mut scan = DocumentScan::new(view, Vec::new(), end, false, Timestamp::MAX);
             while let Some((key, version)) = scan.next()? {
-                visit(self.written(view, &key, Ok(version)))?;
+                show(&key, Ok(version))?;
             }
         }
         self.visit_prepared(view, visit)
+    }
+
+    /// Whether it deletes only this group's copy of a document that another owned by then.
+    fn clears_orphan(&self, key: &DocumentKey, write: &SalvagedWrite<'_>) -> bool {
+        let owner = || {
+            let (collection, document) = (self.definitions.get(&key.collection())?, write.document.as_ref().ok()?);
+            let shard_key = match &collection.shard_key {
+                Some(pattern) => KeyPattern::parse(trusted(pattern)).ok()?.shard_key(trusted(document)).ok()?,
+                None => Vec::new(),
+            };
+            collection.ownership.owner(&shard_key, write.time)
+        };
+        write.deletes && self.group.zip(owner()).is_some_and(|(group, owner)| group != owner)
     }
 
     fn written(&self, view: View<'_>, key: &DocumentKey, latest: Result<Version, StoreError>) -> SalvagedWrite<'_> {
@@ -158,7 +187,7 @@ impl<'a> Salvage<'a> {
     }
 
     fn namespace(&self, key: &DocumentKey) -> Option<&str> {
-        self.namespaces.get(&key.collection()).map(String::as_str)
+        self.definitions.get(&key.collection()).map(|collection| collection.namespace.as_str())
     }
 }
 

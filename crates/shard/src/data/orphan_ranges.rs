@@ -43,6 +43,10 @@ pub(crate) struct Sweep {
 }
 
 impl OrphanRanges {
+    pub(crate) fn group(&self) -> Option<GroupId> {
+        self.index_shard
+    }
+
     pub(crate) fn is_tidy(&self) -> bool {
         self.inbound.is_empty() && self.sweeps.is_empty()
     }
