@@ -214,6 +214,15 @@ impl CollectionEntry {
         next
     }
 
+    /// For indexes that some group must build again. Each is a build of its own, so that one which fails takes no other with it.
+    pub fn reopen_indexes(&self, unbuilt: &[IndexId]) -> Self {
+        let mut next = self.revised();
+        for index in next.indexes.iter_mut().filter(|index| !index.building) {
+            (index.building, index.build) = (unbuilt.contains(&index.id), index.id);
+        }
+        next
+    }
+
     /// A group sees only its own documents, so only an index that begins with the shard key can.
     pub(crate) fn check_may_refuse_duplicates(&self, spec: &IndexSpec) -> Result<()> {
         match self.layout.pattern()?.filter(|key| !may_be_sharded_by(spec, key)) {

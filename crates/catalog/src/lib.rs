@@ -5,6 +5,7 @@
 //! `CollectionEntry::revision`.
 
 mod access;
+mod adoption;
 mod balance;
 mod binding;
 mod buckets;

@@ -76,6 +76,8 @@ impl Worker {
                     self.observe_time(clock);
                     driver.follow(wall);
                     links.handle_leadership(now.instant, from, via, term, primary);
+                    drop(links);
+                    self.reconcile_if_vouched(from.group, driver.is_first());
                 }
             }
             // These come unasked, so they may be from a stranger.

@@ -13,7 +13,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use waybill_catalog::{CollectionEntry, GroupEntry, Principals, Route, Stage, SystemCollection, View};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Read, ReadTime, Timestamp};
+use waybill_protocol::{Document, GroupId, Read, ReadTime, Timestamp};
 
 use crate::access::without_vacancies;
 use crate::ddl::{CollectionInfo, Ddl, doomed_by};
@@ -147,6 +147,11 @@ impl Operation {
             if self.worker.may_be_successor_since(group, route.entry().id, time) {
                 self.worker.check_listed_at(group, time).await?;
             }
+            let ddl = Ddl::of(&self.worker);
+            if time < ddl.reconcile(GroupId::CATALOG).await?.max(ddl.reconcile(group).await?) {
+                let message = "an operator has vouched for a disk since this snapshot was taken";
+                return Err(Cause::new(Code::SnapshotUnavailable, message));
+            }
             Ok(gathered)
         })
     }
@@ -220,6 +225,9 @@ impl Operation {
         let fresh = ReadTime::Fresh { floor: self.worker.floor() };
         let groups = self.worker.load_groups().await?;
         try_join_all(groups.iter().map(|group| self.read_nothing(group.id, fresh))).await?;
+        for group in groups.iter().map(|group| group.id).chain([GroupId::CATALOG]) {
+            self.worker.observe_time(Ddl::of(&self.worker).reconcile(group).await?);
+        }
         Ok(self.worker.tick())
     }
 

@@ -14,7 +14,7 @@ use waybill_protocol::{
     Rule, Timestamp, decode, request,
 };
 
-use super::Changes;
+use super::{ChangeSettings, Changes};
 use crate::error::{Cause, unexpected_reply};
 use crate::routing::Bookmark;
 use crate::runtime::try_join_all;
@@ -71,6 +71,19 @@ impl Changes {
             self.record_in(group, retention).await?;
         }
         Ok(())
+    }
+
+    /// For a group that was vouched for, whose history has ended. The catalog's may have, too.
+    pub(crate) async fn resume_recording(&self, group: GroupId) -> Result<(), Cause> {
+        let settings = self.load_change_settings().await?;
+        if self.should_record(&settings).await? {
+            self.record_in(group, settings.retention()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn should_record(&self, settings: &ChangeSettings) -> Result<bool, Cause> {
+        Ok(settings.is_always_on || !settings.consumers.is_empty() || self.is_recording().await?)
     }
 
     /// Copies a closed group's changes to the catalog's group, which is never removed, or to a group of their key zone. If that has

@@ -110,7 +110,7 @@ impl Changes {
                 _ => self.replace_in_catalog(Settings, filter, next.to_document()).await?,
             };
             if is_stored {
-                if next.is_always_on || !next.consumers.is_empty() || self.is_recording().await? {
+                if self.should_record(&next).await? {
                     self.record_everywhere().await?;
                 }
                 return Ok(());

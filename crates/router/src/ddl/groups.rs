@@ -192,9 +192,9 @@ impl Ddl {
         self.call(id, request::Enrol(self.cluster()?), None).await.map(drop)
     }
 
-    /// Ends what rests on a group's predecessor: the moves that it was part of, and the global indexes that it kept
+    /// Ends what rests on a group's predecessor, or on what its old disk lacks: the moves that it was part of, and the global indexes that it kept
     /// entries of. Before the successor is listed, nothing is touched that might take a word from it.
-    async fn write_off(&self, id: GroupId, is_listed: bool) -> Result<(), Cause> {
+    pub(super) async fn write_off(&self, id: GroupId, is_listed: bool) -> Result<(), Cause> {
         let write_off = async |document: Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             if !is_listed && (entry.stage != Stage::Ready || entry.moves.turn.is_some()) {

@@ -31,6 +31,7 @@ mod tickets;
 mod unique;
 mod version;
 mod views;
+mod vouching;
 
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -38,7 +39,7 @@ use std::sync::atomic::AtomicBool;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, IndexId, Term};
+use waybill_protocol::{CollectionId, GroupId, IndexId, Term};
 
 pub use self::describe::{CollectionInfo, Contents, Names, RangeInfo};
 pub(crate) use self::describe::{doomed_by, in_use, within};
@@ -49,10 +50,11 @@ pub use self::indexes::IndexesCreated;
 pub use self::lost_ranges::Loss;
 pub use self::migration::BalancerSettings;
 use self::migration::Spacing;
-pub(crate) use self::migration::{MOVES_PER_GROUP, Survey, is_carried};
+pub(crate) use self::migration::{HOLDINGS_PER_PAGE, MOVES_PER_GROUP, Survey, is_carried};
 use self::quota::Quotas;
 use self::views::Renewals;
 pub use self::views::ViewChange;
+use self::vouching::Reconciliations;
 use crate::error::{Cause, Result};
 use crate::handle::{handle, own_state};
 use crate::operation::{Operation, Operations, perform};
@@ -69,6 +71,7 @@ pub(crate) struct Shared {
     forgetting: Forgetting,
     renewals: Renewals,
     quotas: Quotas,
+    reconciliations: Reconciliations,
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     copies_renewed_in: Mutex<Term>,
     /// That gate has been found open.
@@ -86,6 +89,7 @@ enum Chore {
     ForgetDropped,
     RenewViewHolders,
     RenewCopies,
+    Reconcile(GroupId),
     BuildIndexes(CollectionId),
     SettleProvisional(CollectionId),
     Shard(CollectionId),
@@ -114,9 +118,11 @@ fn unfinished(cause: Cause) -> Cause {
 impl Ddl {
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
-        let collections = SystemCollection::Collections;
         assert!(next.revision > 0, "the entry of {} would be stored without following a revision", next.namespace);
         next.check_size()?;
+        if self.follows_forgotten(next).await? {
+            return Ok(false);
+        }
         if next.cuts_into_turn() || next.disturbs_moves() {
             // An operator waits for this change, and whoever wanted the moves will go on, or try again.
             if let Some(route) = self.load_route(&next.namespace).await? {
@@ -128,8 +134,12 @@ impl Ddl {
             }
             return Ok(false);
         }
-        let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
-        let stored = self.replace_in_catalog(collections, filter, next.to_document()).await?;
+        self.replace_entry(next.revision - 1, next).await
+    }
+
+    async fn replace_entry(&self, revision: u64, next: &CollectionEntry) -> Result<bool, Cause> {
+        let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": revision as i64 };
+        let stored = self.replace_in_catalog(SystemCollection::Collections, filter, next.to_document()).await?;
         if stored {
             self.cache_entry(next.clone()).await?;
         }

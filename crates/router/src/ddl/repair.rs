@@ -30,6 +30,10 @@ impl Repair for Routing {
         Ddl::of(self).is_unused(entry).await
     }
 
+    async fn adopt_forgotten(&self, namespace: &str) -> Result<(), Cause> {
+        Ddl::of(self).adopt_forgotten(namespace).await.map(drop)
+    }
+
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         Ddl::of(self).tell_of_drop(entry).await
     }

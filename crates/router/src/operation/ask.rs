@@ -6,7 +6,7 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
     Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
-    Reply, Request, Rule, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
+    Reply, Request, Rule, Term, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
 };
 
 use super::Operation;
@@ -128,6 +128,11 @@ impl Operation {
                 worker.with_stand_in(worker.take_out_of(group, &stale.namespace), is_out_already).await?;
                 result = Err(Failure::StaleRouting);
             }
+            if matches!(result, Err(Failure::UnknownCollection))
+                && self.is_stale_unbeknown(group, route.entry()).await?
+            {
+                result = Err(Failure::StaleRouting);
+            }
             match result {
                 Ok(reply) => return Ok((request, reply)),
 
@@ -157,6 +162,12 @@ impl Operation {
             }
             answer = self.call_by(&route, group, request).await?;
         }
+    }
+
+    /// A group that was vouched for may have forgotten a collection's whole life, and would take its definition for a new one.
+    async fn is_stale_unbeknown(&self, group: GroupId, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let may_have_forgotten = !entry.id.is_system() && self.worker.term(group).was_vouched_since(Term(0));
+        Ok(may_have_forgotten && !Box::pin(self.worker.confirm_route(entry)).await?)
     }
 
     /// Whether the request failed because the group has closed, or has been removed.

@@ -10,6 +10,7 @@ use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Usage};
 
 use super::Balancer;
 use crate::ddl::Ddl;
+use crate::ddl::HOLDINGS_PER_PAGE;
 use crate::error::Result;
 use crate::operation::{Operation, perform};
 
@@ -17,7 +18,6 @@ use crate::operation::{Operation, perform};
 const STEADY_AFTER: Duration = Duration::from_secs(6);
 /// For each page.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-const HOLDINGS_PER_PAGE: u16 = 1024;
 
 /// What one group holds of one collection.
 #[derive(Clone, Debug)]

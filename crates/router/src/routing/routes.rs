@@ -211,10 +211,14 @@ impl Routing {
     pub(crate) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
         let stale = stale.entry();
         let is_later = |route: &Route| replaces(route, Some(stale));
-        let route = match self.process().routes.get(&stale.namespace).filter(|route| is_later(route)) {
+        let mut route = match self.process().routes.get(&stale.namespace).filter(|route| is_later(route)) {
             Some(route) => Some(route),
             None => self.fetch_route(&stale.namespace, None, Some(stale)).await?,
         };
+        if route.as_deref().is_some_and(|route| !is_later(route)) && self.may_catalog_have_forgotten() {
+            Box::pin(self.adopt_forgotten(&stale.namespace)).await?;
+            route = Box::pin(self.fetch_route(&stale.namespace, None, Some(stale))).await?;
+        }
         match route {
             Some(route) if is_later(&route) => Ok(is_served(&route).then_some(route)),
             // It was dropped so long ago that the catalog has let its entry go.

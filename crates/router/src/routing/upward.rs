@@ -43,6 +43,9 @@ pub(crate) trait Repair {
     /// Whether a provisional collection still has its name, and no write to it has committed.
     async fn is_unused(&self, entry: &CollectionEntry) -> Result<bool, Cause>;
 
+    /// Gives a catalog that was vouched for whatever later definition the groups hold.
+    async fn adopt_forgotten(&self, namespace: &str) -> Result<(), Cause>;
+
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause>;
 
     fn resume_index_builds(&self, entry: &CollectionEntry);

@@ -46,6 +46,8 @@ pub(super) struct Group {
     pub(super) listed: Option<GroupIncarnation>,
     /// The latest in which some member is known to have led.
     pub(super) term: Term,
+    /// One in whose era it is known to agree with the catalog.
+    pub(super) reconciled_in: Term,
     /// Kept while it is merely silent, since it may still hear us.
     pub(super) primary: Option<MemberId>,
     pub(super) detour: Detour,
@@ -81,6 +83,7 @@ impl Group {
             group_incarnation: None,
             listed: None,
             term: Term(0),
+            reconciled_in: Term(0),
             primary: None,
             detour: Detour::default(),
             passed_over: None,
@@ -106,6 +109,10 @@ impl Group {
         self.up.resize(addresses.len(), false);
         self.vintages.resize(addresses.len(), Vintage::default());
         self.unanswered_in_trouble.resize(addresses.len(), 0);
+    }
+
+    pub(super) fn awaits_reconciliation(&self) -> bool {
+        self.term.was_vouched_since(self.reconciled_in)
     }
 
     pub(super) fn is_up(&self, member: MemberId) -> bool {
@@ -169,7 +176,7 @@ impl Group {
             .group_incarnation
             .is_some_and(|new| self.group_incarnation.replace(new).is_some_and(|old| old != new))
         {
-            self.term = Term(0);
+            (self.term, self.reconciled_in) = (Term(0), Term(0));
             self.lose_primary(now);
         }
     }

@@ -21,6 +21,14 @@ impl Runtime {
         self.local().links.borrow().serving_term(group)
     }
 
+    pub(crate) fn awaits_reconciliation(&self, group: GroupId) -> bool {
+        self.local().links.borrow().awaits_reconciliation(group)
+    }
+
+    pub(crate) fn note_reconciled(&self, group: GroupId, term: Term) {
+        self.local().links.borrow_mut().note_reconciled(self.now().instant, group, term);
+    }
+
     pub(crate) fn is_silent(&self, group: GroupId) -> bool {
         self.local().links.borrow().is_silent(self.now().instant, group)
     }

@@ -55,6 +55,7 @@ mod streams;
 mod transactions;
 mod users;
 mod view_holders;
+mod vouching;
 mod wide;
 mod witnesses;
 mod wrecks;

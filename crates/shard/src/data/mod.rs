@@ -10,6 +10,7 @@ pub(crate) mod collections;
 mod cursor;
 mod definition;
 pub(crate) mod delta;
+mod departures;
 pub(crate) mod document_incarnation;
 pub(crate) mod documents;
 pub(crate) mod draft;

@@ -80,6 +80,11 @@ impl CollectionState {
             || self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since
     }
 
+    /// Whether a walk by the shard key could miss documents; see `departures`.
+    pub(crate) fn is_being_listed(&self) -> bool {
+        self.shard_key.is_some() && self.orphan_ranges.sweeps.iter().any(|sweep| !sweep.rest.is_by_listing())
+    }
+
     /// A twin can arrive without changing the document in the first place, so a pin on that would not notice.
     pub(crate) fn can_pin(&self, key: &DocumentKey) -> bool {
         !self.orphan_ranges.twinned.may_contain(key.encoded_id())

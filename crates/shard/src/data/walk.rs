@@ -67,6 +67,10 @@ impl Walk {
         Self { by_listing: false, next: Bytes::copy_from_slice(&prefix), end: prefix_end(&prefix).into() }
     }
 
+    pub(crate) fn is_by_listing(&self) -> bool {
+        self.by_listing
+    }
+
     pub(crate) fn next(&self) -> &[u8] {
         &self.next
     }

@@ -13,6 +13,7 @@ use waybill_protocol::{
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result, fail};
+use crate::base::wait::Wait;
 use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::walk::{Limits, Walk};
@@ -36,6 +37,8 @@ const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
+const LISTING_PAUSE: Duration = Duration::from_millis(50);
+
 impl Migrations {
     pub(crate) fn offer_range(
         &mut self,
@@ -52,6 +55,9 @@ impl Migrations {
             (migration_attempt.collection, migration_attempt.of),
             env.now().instant,
         );
+        if collection.is_being_listed() {
+            return Err(Wait::Until(now + LISTING_PAUSE).into());
+        }
         let outbound = self
             .outbound
             .entry(name)

@@ -19,7 +19,7 @@ use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::documents::Version;
 use crate::data::orphan_ranges::Sweep;
-use crate::data::walk::{Limits, Visit, Walk};
+use crate::data::walk::{Limits, Visit, Walk, relist};
 use crate::env::Env;
 use crate::env::budget::STEP_WORK_MAX;
 use crate::log::Log;
@@ -104,6 +104,9 @@ impl Migrations {
             super::stretch(env, log, data, scheduler, store, walk, Limits { rows, bytes: STEP_BYTES_MAX }, |_| true)?;
         let meter = WorkMeter::start();
         for Visit { key, body, position } in stretch.documents {
+            if let Some(shard_key) = collection.shard_key.as_ref().filter(|_| !walk.is_by_listing()) {
+                relist(log, shard_key, &key, [None, Some(&body)], Timestamp::ZERO);
+            }
             if collection.shows(&body, Timestamp::MAX) || !sweep.keys.contains(&collection.shard_key_of(&body)) {
                 continue;
             }

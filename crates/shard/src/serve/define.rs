@@ -131,7 +131,7 @@ fn fetch_copy(
 }
 
 fn install_definition(
-    env: &Env,
+    env: &mut Env,
     log: &mut Log,
     data: &mut Data,
     txns: &mut Transactions,
@@ -175,7 +175,13 @@ fn install_definition(
         txns.await_leases(env, log, id)?;
         txns.end_locks_in(env, log, waiters, id);
     }
+    let departed = data.forgotten_departures(env, &collection);
+    if !departed.is_empty() {
+        // A document that was committed after its sweep would be shown.
+        txns.await_whole_commits(env, id, Timestamp::MAX)?;
+    }
     redefine(env, log, data, txns, waiters, migrations, jobs, collection.clone())?;
+    data.sweep_departures(env, log, id, departed);
     Ok(placement(log, collection))
 }
 

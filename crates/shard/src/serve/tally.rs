@@ -28,6 +28,10 @@ pub(super) fn page(
     time: Timestamp,
 ) -> Result<Option<Page>> {
     let (id, placed_at) = (search.collection.id(), search.collection.placed_as_of(Timestamp::MAX));
+    // Nobody has counted the orphans of a handover that the group had forgotten.
+    if search.collection.orphan_ranges.sweeps.iter().any(|it| data.sizes().of_spare(id, &it.keys).documents == 0) {
+        return Ok(None);
+    }
     let Some((count, since)) = data.count_at(env, log, id, time).filter(|_| placed_at <= time) else { return Ok(None) };
     let documents = match &read.yields {
         Yield::Partial(stages) => {

@@ -5,6 +5,8 @@ use waybill_protocol::{CollectionId, GroupId, Holding, Usage, request};
 use crate::ddl::Ddl;
 use crate::error::{Cause, Result};
 
+pub(crate) const HOLDINGS_PER_PAGE: u16 = 1024;
+
 impl Ddl {
     pub(crate) async fn usage(&self, group: GroupId, from: CollectionId, limit: u16) -> Result<Usage, Cause> {
         self.transfer(group, request::ListUsage { from, limit }).await

@@ -11,6 +11,7 @@ mod settings;
 mod spacing;
 mod survey;
 
+pub(crate) use self::holdings::HOLDINGS_PER_PAGE;
 pub(crate) use self::moves::is_carried;
 pub use self::settings::BalancerSettings;
 pub(crate) use self::spacing::Spacing;

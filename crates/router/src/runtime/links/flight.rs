@@ -3,7 +3,9 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Effort, Failure, GroupId, Instant, Reply, Request, RouterMessage, Stall};
+use waybill_protocol::{
+    Attempt, DefinitionRequest, Effort, Failure, GroupId, Instant, Reply, Request, RouterMessage, Stall, Transfer,
+};
 
 use super::Watch;
 use super::outbox::Outgoing;
@@ -59,6 +61,14 @@ impl Flight {
 
     pub(super) fn is_statement(&self) -> bool {
         matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+    }
+
+    /// Whether it counts on its group to know if its route is stale.
+    pub(super) fn is_routed(&self) -> bool {
+        let RouterMessage::Request { request, .. } = &self.message else { return false };
+        matches!(request, Request::Definition(DefinitionRequest::TallyNow(_) | DefinitionRequest::TallyAt(_)))
+            || matches!(request, Request::Transfer(step) if matches!(**step, Transfer::Offer(_) | Transfer::Receive(_)))
+            || request.collection().is_some_and(|collection| !collection.id.is_system())
     }
 
     pub(super) fn writer(&self) -> Option<Attempt> {

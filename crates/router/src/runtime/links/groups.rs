@@ -65,6 +65,16 @@ impl Links {
         self.groups.get(&group).filter(|group| group.troubled_since.is_none()).map(|group| group.term)
     }
 
+    /// Until then, no request that goes by a route is sent to it.
+    pub(crate) fn awaits_reconciliation(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(Group::awaits_reconciliation)
+    }
+
+    pub(crate) fn note_reconciled(&mut self, now: Instant, group: GroupId, term: Term) {
+        self.groups.get_mut(&group).into_iter().for_each(|group| group.reconciled_in = term);
+        self.resend_backlog(now, group);
+    }
+
     pub(crate) fn is_silent(&self, now: Instant, group: GroupId) -> bool {
         self.groups.get(&group).is_none_or(|group| group.is_silent(now))
     }

@@ -8,6 +8,7 @@ use waybill_protocol::{
     encoded_size,
 };
 
+use super::flight::Flight;
 use super::sweep::SWEEP_GAP;
 use super::{Links, NodeId};
 use crate::runtime::group::Group;
@@ -102,7 +103,8 @@ impl Links {
             let Some(addressee) = member.or(group.primary) else { continue };
             let via = group.detour.via().filter(|_| member.is_none());
             let to = NodeId { group: id, member: via.unwrap_or(addressee) };
-            if !group.is_up(to.member) {
+            let is_routed = |(id, _)| self.flights.get(id).is_some_and(Flight::is_routed);
+            if !group.is_up(to.member) || group.awaits_reconciliation() && request.is_some_and(is_routed) {
                 continue;
             }
             let must_wait = |bytes| !has_room(to, bytes) || bytes >= LARGE_MESSAGE_BYTES && group.detour.is_full(now);

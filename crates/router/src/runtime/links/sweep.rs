@@ -39,7 +39,9 @@ impl Links {
         self.rested_at = now + (SWEEP_GAP_PER_FLIGHT * self.flights.len() as u32).min(SWEEP_GAP_MAX);
         let mut expired = Vec::new();
         for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_unanswered()) {
-            let troubled_since = self.groups.get(&flight.group).map_or(Some(flight.started), |g| g.troubled_since);
+            let serving =
+                self.groups.get(&flight.group).filter(|it| !(it.awaits_reconciliation() && flight.is_routed()));
+            let troubled_since = serving.map_or(Some(flight.started), |group| group.troubled_since);
             let is_detached = matches!(flight.waiter, Waiter::Nobody);
             let patience = if is_detached { self.election_wait.max(DETACHED_WAIT) } else { self.election_wait };
             let has_lasted =
@@ -79,6 +81,11 @@ impl Links {
             let cause = match self.cut_off_since {
                 Some(_) => cut_off(),
                 None if self.is_usurped(group) => Cause::new(Code::HostUnreachable, usurped(group)),
+                None if self.awaits_reconciliation(group) && !self.is_troubled(group) => {
+                    let message =
+                        format!("group {name} was vouched for, and has yet to be reconciled with the catalog");
+                    Cause::new(Code::HostUnreachable, message)
+                }
                 None => Cause::new(Code::HostUnreachable, format!("group {name} has had no primary for {wait:?}")),
             };
             self.answer(id, Err(cause.into()));

@@ -1,0 +1,88 @@
+//! Telling a group that was vouched for all that it may have forgotten of the catalog's changes.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use bson::rawdoc;
+use futures::future::join_all;
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage};
+use waybill_protocol::{Collection, CollectionRef, GroupId, Install, request};
+
+use crate::ddl::Ddl;
+use crate::error::Cause;
+
+/// An index that takes longer is finished in the background.
+const BUILD_PATIENCE: Duration = Duration::from_millis(200);
+/// Above any that a route can have.
+const FENCED_VERSION: u64 = 1 << 40;
+
+impl Ddl {
+    pub(super) async fn reconcile_group(&self, group: GroupId) -> Result<(), Cause> {
+        if !self.load_groups().await?.iter().any(|listed| listed.id == group) {
+            return Ok(());
+        }
+        // In this order, since a collection is in the catalog before it is in any group.
+        let versions = self.versions_in(group).await?;
+        let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsors": { "$exists": true } }] };
+        let entries = self.read_entries_at(None, in_use).await?;
+        let entries: BTreeMap<_, _> = entries.iter().map(|entry| (entry.id_in_groups(), entry)).collect();
+        for (id, version) in versions {
+            let held = CollectionRef { id, version };
+            match entries.get(&id).map(|entry| (entry, &entry.stage)) {
+                Some((_, Stage::Provisional | Stage::Dropped)) => {}
+                None | Some((_, Stage::Dropping)) => self.withdraw(group, held).await?,
+                Some((listed, _)) => match self.load_same(listed).await? {
+                    Some(route) => self.bring_up_to_date(group, route.entry()).await?,
+                    None => self.withdraw(group, held).await?,
+                },
+            }
+        }
+        self.write_off(group, true).await
+    }
+
+    /// A catalog that was vouched for may lack a collection that nobody dropped, whose documents are then only put out of reach.
+    async fn withdraw(&self, group: GroupId, held: CollectionRef) -> Result<(), Cause> {
+        let install = match self.may_catalog_have_forgotten() {
+            true => Install::of(Collection { version: FENCED_VERSION, ..self.definition_in(group, held.id).await? }),
+            false => CollectionEntry::gone(held),
+        };
+        self.call(group, install, None).await.map(drop)
+    }
+
+    async fn bring_up_to_date(&self, group: GroupId, entry: &CollectionEntry) -> Result<(), Cause> {
+        let held = self.call(group, entry.install(), None).await?.collection;
+        if held.dropped || held.version > entry.version {
+            return Ok(());
+        }
+        self.reopen_builds(group, entry).await
+    }
+
+    /// The group builds again each index that it had forgotten, and may now fail to. That ends as any failed build does.
+    async fn reopen_builds(&self, group: GroupId, entry: &CollectionEntry) -> Result<(), Cause> {
+        let is_building = self.holding(group, entry.id).await?.is_some_and(|held| held.is_building);
+        let deadline = self.now().instant + if is_building { BUILD_PATIENCE } else { self.config().election_wait };
+        let unless_built = async |index| {
+            let built = self.call(group, request::AwaitIndex { collection: entry.id, index }, None);
+            self.until(deadline, pin!(built)).await.is_none_or(|built| built.is_err()).then_some(index)
+        };
+        let finished = entry.secondary_indexes().iter().filter(|index| !index.building);
+        let unbuilt =
+            Vec::from_iter(join_all(finished.map(|index| unless_built(index.id))).await.into_iter().flatten());
+        while !unbuilt.is_empty()
+            && let Some(route) = self.load_same(entry).await?
+        {
+            let next = route.entry().reopen_indexes(&unbuilt);
+            if self.store_entry(&next).await? {
+                tracing::warn!(
+                    group = GroupEntry::name_of(group),
+                    namespace = next.namespace,
+                    "a group that was vouched for is building indexes again; any that it cannot build will be dropped"
+                );
+                self.resume_index_builds(&next);
+                break;
+            }
+        }
+        Ok(())
+    }
+}

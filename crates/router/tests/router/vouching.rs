@@ -1,0 +1,212 @@
+//! Old disks that have been vouched for, and that lack a change of definition or a move.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Request, Timestamp, Transfer};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+const CATALOG: GroupId = GroupId::CATALOG;
+
+/// The group forgets all that happens in `change`.
+fn forgetting(cluster: &mut Cluster, group: GroupId, change: impl FnOnce(&mut Cluster)) {
+    cluster.pass(500);
+    let old = cluster.store_of(group);
+    change(cluster);
+    cluster.pass(500);
+    cluster.vouch_for(group, old);
+}
+
+fn put(cluster: &mut Cluster, router: usize, document: RawDocumentBuf) {
+    cluster.run(router, async |client| client.write(insert(document)).await).unwrap();
+}
+
+fn ids(cluster: &mut Cluster, router: usize, filter: RawDocumentBuf) -> Vec<i32> {
+    let mut ids = numbers(&cluster.run(router, async |client| client.find(find(filter)).await).unwrap(), "_id");
+    ids.sort_unstable();
+    ids
+}
+
+fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
+}
+
+fn index(cluster: &mut Cluster, spec: RawDocumentBuf) -> Result<IndexesCreated> {
+    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await)
+}
+
+fn drop_stock(cluster: &mut Cluster) {
+    cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+}
+
+fn hold(cluster: &mut Cluster) -> Timestamp {
+    cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap()
+}
+
+fn backed_up(cluster: &mut Cluster, time: Timestamp) -> Result<usize> {
+    cluster.run(1, async move |client| {
+        let (mut operation, mut count) =
+            (client.in_mode(id(9).session, Mode::Snapshot { at: Some(time) }).begin().await?, 0);
+        for group in operation.groups_at(time, STOCK).await? {
+            count += operation.read_snapshot(STOCK, &group, None).await?.documents.len();
+        }
+        Ok(count)
+    })
+}
+
+#[test]
+fn a_stale_route_does_not_lead_into_a_collection_whose_drop_was_forgotten() {
+    for (forgets_making, is_catalog_vouched) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut cluster = Cluster::new(1);
+        is_catalog_vouched.then(|| forgetting(&mut cluster, CATALOG, |_| {}));
+        let make = |cluster: &mut Cluster| put(cluster, 1, rawdoc! { "_id": 0 });
+        (!forgets_making).then(|| make(&mut cluster));
+        forgetting(&mut cluster, G0, |cluster| {
+            forgets_making.then(|| make(cluster));
+            drop_stock(cluster);
+            cluster.run(0, async |it| it.begin().await?.create_collection(STOCK).await).unwrap();
+        });
+        put(&mut cluster, 1, rawdoc! { "_id": 1 });
+        assert_eq!([0, 1].map(|router| ids(&mut cluster, router, rawdoc! {})), [[1], [1]]);
+    }
+}
+
+#[test]
+fn a_range_whose_donor_forgot_the_move_is_seen_once() {
+    let mut cluster = Cluster::with_stock();
+    forgetting(&mut cluster, G0, |cluster| {
+        move_site(cluster, 2, "g0");
+        move_site(cluster, 2, "g2");
+        cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 0 })).await).unwrap();
+        move_site(cluster, 0, "g1");
+    });
+    let count = async |it: Client| it.begin().await?.count(STOCK, query(rawdoc! { "count": 0 }), 0, None).await;
+    assert_eq!(cluster.run(1, count).unwrap(), 3);
+    assert_eq!(ids(&mut cluster, 2, rawdoc! {}), [0, 1, 2]);
+    cluster.run(1, async |client| client.write(add(0, 5)).await).unwrap();
+    move_site(&mut cluster, 0, "g0");
+    assert_eq!(cluster.counts(), [5, 0, 0]);
+}
+
+#[test]
+fn a_group_that_forgot_its_shard_key_still_moves_every_document() {
+    let mut cluster = Cluster::new(1).stocked();
+    cluster.add_group(1);
+    index(&mut cluster, rawdoc! { "key": { "site": 1 }, "name": "site" }).unwrap();
+    forgetting(&mut cluster, G0, |cluster| {
+        let key = bytes(rawdoc! { "site": 1 });
+        cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    });
+    move_site(&mut cluster, 0, "g1");
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
+}
+
+#[test]
+fn a_unique_index_that_cannot_be_built_again_is_dropped() {
+    let mut cluster = Cluster::new(1);
+    let unique = || rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true };
+    (0..2).for_each(|site| put(&mut cluster, 0, rawdoc! { "_id": site, "site": site, "count": 0 }));
+    forgetting(&mut cluster, G0, |cluster| {
+        cluster.run(0, async |client| client.write(add(1, 1)).await).unwrap();
+        index(cluster, unique()).unwrap();
+    });
+    cluster.pass(1000);
+    assert_eq!(index(&mut cluster, unique()).unwrap_err().cause.code, Code::DuplicateKey);
+}
+
+#[test]
+fn a_global_index_finds_documents_whose_entries_were_given_up() {
+    let mut cluster = Cluster::with_stock();
+    index(&mut cluster, rawdoc! { "key": { "label": 1 }, "name": "label", "global": true }).unwrap();
+    for group in [G0, G1, G2] {
+        let labels = (10..40).map(|label| label + 100 * group.0 as i32);
+        forgetting(&mut cluster, group, |cluster| {
+            labels.clone().for_each(|it| put(cluster, 0, rawdoc! { "_id": it, "site": it % 3, "label": it }));
+            move_site(cluster, group.0 as i32, ["g1", "g2", "g0"][group.0 as usize]);
+        });
+        for label in ids(&mut cluster, 1, rawdoc! { "_id": { "$gte": 10 } }) {
+            assert_eq!(ids(&mut cluster, 1, rawdoc! { "label": label }), [label]);
+        }
+    }
+}
+
+#[test]
+fn a_catalog_takes_back_a_move_that_it_forgot() {
+    let mut cluster = Cluster::with_stock();
+    let mut earlier = Timestamp::ZERO;
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        move_site(cluster, 0, "g1");
+        cluster.pass(500);
+        earlier = hold(cluster);
+    });
+    let time = hold(&mut cluster);
+    assert_eq!(backed_up(&mut cluster, time).unwrap(), 3);
+    assert_eq!(backed_up(&mut cluster, earlier).unwrap_err().cause.code, Code::SnapshotUnavailable);
+    assert_eq!(ids(&mut cluster, 2, rawdoc! { "site": 0 }), [0]);
+}
+
+#[test]
+fn and_does_so_before_any_other_change_while_a_group_is_silent() {
+    let mut cluster = Cluster::with_stock();
+    cluster.add_group(3);
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        move_site(cluster, 0, "g1");
+        cluster.lose_primary(GroupId(3));
+        cluster.pass(2000);
+    });
+    for name in ["a", "b", "c"] {
+        index(&mut cluster, rawdoc! { "key": { "count": 1 }, "name": name, "partialFilterExpression": { "x": name } })
+            .unwrap();
+    }
+    assert_eq!(ids(&mut cluster, 2, rawdoc! { "site": 0 }), [0]);
+}
+
+#[test]
+fn it_takes_back_an_index() {
+    let mut cluster = Cluster::with_stock();
+    let spec = || rawdoc! { "key": { "count": 1 }, "name": "count" };
+    forgetting(&mut cluster, CATALOG, |cluster| _ = index(cluster, spec()).unwrap());
+    assert_eq!(cluster.counts(), [0; 3]);
+    assert_eq!(index(&mut cluster, spec()).unwrap().indexes_before, 3);
+}
+
+#[test]
+fn it_finishes_a_drop() {
+    let mut cluster = Cluster::with_stock();
+    forgetting(&mut cluster, CATALOG, drop_stock);
+    put(&mut cluster, 1, rawdoc! { "_id": 7 });
+    assert_eq!(ids(&mut cluster, 2, rawdoc! {}), [7]);
+}
+
+#[test]
+fn it_undoes_a_rename_but_not_the_moves_that_followed() {
+    const OTHER: &str = "freight.other";
+    let mut cluster = Cluster::with_stock();
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        let change = async |client: Client| {
+            client.begin().await?.rename_collection(STOCK, OTHER, false).await?;
+            client.begin().await?.move_range(OTHER, RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), "g1").await
+        };
+        cluster.run(0, change).unwrap();
+    });
+    assert_eq!(ids(&mut cluster, 2, rawdoc! { "site": 0 }), [0]);
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
+}
+
+#[test]
+fn a_request_that_waits_for_a_reconciliation_ends_as_in_any_outage() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose(|group, request| match request {
+        Request::Transfer(step) if group == G0 && matches!(**step, Transfer::ListUsage(_)) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    forgetting(&mut cluster, G0, |_| {});
+    let refused = cluster.run(0, async |client| client.find(find(rawdoc! { "site": 0 })).await).unwrap_err();
+    assert_eq!(refused.cause.code, Code::HostUnreachable);
+    assert_eq!(ids(&mut cluster, 0, rawdoc! { "site": 1 }), [1]);
+    cluster.heal();
+    assert_eq!(ids(&mut cluster, 0, rawdoc! { "site": 0 }), [0]);
+}
