@@ -16,6 +16,8 @@ pub const OLDEST_FORMAT: u32 = if NEWEST_FORMAT > FIRST_ROLLING_FORMAT { NEWEST_
 pub struct VersionGate(u32);
 
 impl VersionGate {
+    /// Resume tokens name the histories that have begun again since a vouching.
+    pub const HISTORY_ERAS: Self = Self(31);
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
     /// An upsert may carry the document that it is to insert.

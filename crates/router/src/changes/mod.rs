@@ -3,6 +3,7 @@
 //! Invariant: an event is given out only once every group has been read past it, and a group that lacks part of its history
 //! is an error. Nothing here needs to survive the router: a resume token is a place in an order that all routers share.
 
+mod eras;
 mod event;
 mod lookups;
 mod merge;

@@ -46,6 +46,7 @@ impl Changes {
             match self.call(group, request::RecordChanges { retention, start }, None).await? {
                 Recording::Begun(history) => return Ok(history),
                 Recording::Unbegun(nonce) => {
+                    self.rename_history_if_vouched(group).await?;
                     let is_original = self.load_groups().await?.iter().any(|it| it.id == group && it.losses == 0);
                     start = Some(request::HistoryStart { nonce, floor: self.floor(), is_original });
                 }

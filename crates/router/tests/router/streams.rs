@@ -306,6 +306,35 @@ fn so_is_that_of_a_disk_that_was_vouched_for() {
 }
 
 #[test]
+fn even_if_cluster_time_has_gone_back_with_it() {
+    let mut cluster = Cluster::new(1).stocked();
+    cluster.open_stream();
+    let old = [GroupId::CATALOG, G0].map(|group| (group, cluster.store_of(group)));
+    cluster.set_clock_ahead(G0, Duration::from_secs(600));
+    cluster.add_one(0);
+    let opening = cluster.open_stream();
+    cluster.set_clock_ahead(G0, Duration::ZERO);
+    old.into_iter().for_each(|(group, disk)| cluster.vouch_for(group, disk));
+    (0..3).for_each(|router| cluster.restart_router(router));
+    cluster.assert_history_lost(&opening);
+    let afresh = cluster.open_stream();
+    cluster.add_one(0);
+    assert_eq!(summary(&cluster.events_after(2, &afresh).unwrap()), ["update stock 0"]);
+}
+
+#[test]
+fn recording_that_is_always_on_begins_again_after_a_vouching() {
+    for group in [G1, GroupId::CATALOG] {
+        let mut cluster = Cluster::with_stock();
+        let always = |settings: &mut ChangeSettings| settings.is_always_on = true;
+        cluster.run(0, async move |client| client.begin().await?.configure_change_streams(always).await).unwrap();
+        cluster.vouch_for(group, cluster.store_of(group));
+        cluster.pass(500);
+        assert!(cluster.run(0, async |client| client.begin().await?.change_stream_status().await).unwrap().1.is_some());
+    }
+}
+
+#[test]
 fn a_store_has_nothing_of_changes_before_the_first_stream_or_long_after_the_last() {
     let mut cluster = Cluster::with_stock();
     let rows = |cluster: &Cluster| [b"C", b"D"].map(|prefix| cluster.rows(G0, Table::Records, prefix));

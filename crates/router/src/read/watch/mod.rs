@@ -6,14 +6,14 @@ mod source;
 mod stream;
 
 use waybill_document::Code;
-use waybill_protocol::{ChangeHistory, Document, GroupId, GroupIncarnation, Position, Rule, Timestamp};
+use waybill_protocol::{ChangeHistory, Document, Position, Rule, Timestamp};
 
 use self::output::Output;
 pub(super) use self::stream::ChangeStream;
 use super::cursor::{Batch, Batching};
 use super::results::Results;
 use crate::changes::{ChangeSettings, Merge, Part, Presentation, ResumeToken, Watched, history_lost};
-use crate::error::{Cause, Result, unexpected_reply};
+use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
 #[derive(Clone, Debug)]
@@ -73,8 +73,7 @@ impl Operation {
 
     async fn first_token(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
         let history = self.worker.record_everywhere().await?;
-        let cluster: GroupIncarnation =
-            self.worker.group_incarnations().of(GroupId::CATALOG).ok_or_else(unexpected_reply)?;
+        let cluster = self.worker.history_name().await?;
         let token = match start {
             StreamStart::ResumeAfter(token) if token.part == Part::INVALIDATE => {
                 let message = "a stream cannot be resumed after an invalidate; use startAfter in place of resumeAfter";
@@ -93,7 +92,8 @@ impl Operation {
             }
         };
         if token.cluster != cluster {
-            return Err(Cause::new(Code::ChangeStreamHistoryLost, "this resume token is another cluster's"));
+            let message = "this resume token is another cluster's, or from before an operator vouched for a disk";
+            return Err(Cause::new(Code::ChangeStreamHistoryLost, message));
         }
         if token.position.time < history.complete_from { Err(history_lost()) } else { Ok(token) }
     }
