@@ -259,6 +259,44 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
         assert "waybill_given_up_histories 0" in fetch(holder, "/metrics")
 
 
+def test_a_damaged_log_keeps_the_given_up_writes_that_follow_the_damage(own, pallets, tmp_path):
+    def write_and_kill(holder):
+        for name in ["damaged pallet", "late pallet", "last pallet"]:
+            pallets.insert_one({"_id": name})
+        kill(own, holder)
+
+    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", "kept", write_and_kill)
+    await_waiting_for(own, old, "vouch")
+    own.run("vouch", old["name"], "--accept-data-loss")
+    own.primary("g0")
+    for segment in Path(holder["data_dir"], "log").iterdir():
+        segment.write_bytes(segment.read_bytes().replace(b"damaged pallet", b"Damaged pallet"))
+    assert {"_id": "late pallet"} in (write.get("document") for write in given_up(holder, "--all"))
+    start(own, holder)
+    eventually(lambda: "waybill_given_up_histories 0" not in fetch(holder, "/metrics"), "the alert fires")
+    assert {"_id": "late pallet"} in (write.get("document") for write in given_up(holder))
+
+
+def test_documents_that_only_moved_are_not_given_up_as_deleted(tmp_path):
+    with Cluster.running(groups=2) as own, own.router(0) as client:
+        pallets = client.db.pallets
+        pallets.insert_many({"_id": key} for key in range(10))
+        client.admin.command("moveCollection", "db.pallets", toShard="g0")
+
+        def write_and_kill(holder):
+            pallets.delete_one({"_id": 0})
+            client.admin.command("moveCollection", "db.pallets", toShard="g1")
+            eventually(lambda: "orphans_deleted_total 9" in fetch(holder, "/metrics"), "the copies are cleared")
+            kill(own, holder)
+
+        holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", "kept", write_and_kill)
+        await_waiting_for(own, old, "vouch")
+        own.run("vouch", old["name"], "--accept-data-loss")
+        own.primary("g0")
+        start(own, holder)
+        assert [write["document"] for write in given_up(holder) if write["op"] == "delete"] == [{"_id": 0}]
+
+
 def test_a_failed_sync_stops_the_node_and_loses_nothing(own, pallets):
     primary, *_ = roles(own)
     log = Path(primary["data_dir"]) / "log"

@@ -100,6 +100,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         !self.is_given_up(parting, term) || self.set_aside(parting)
     }
 
+    /// For a log that was found damaged, before anything is written over it. The member cannot know yet whether anyone has vouched.
+    pub(crate) fn keep_remnants(&mut self, applied: LogIndex) {
+        if let Err(error) = self.store.keep_remnants(self.log().remnants(applied)) {
+            tracing::error!(%error, "what is left of the damaged log cannot be kept");
+        }
+    }
+
+    /// Called at each tick. A primary of the same era has every write that was acknowledged.
+    pub(crate) fn settle_remnants(&mut self) {
+        if self.primary().is_some()
+            && std::mem::take(&mut self.may_have_remnants)
+            && let Err(error) = self.store.settle_remnants(self.term())
+        {
+            tracing::error!(%error, "what is left of a damaged log stays in store/remnants until the next start");
+        }
+    }
+
     pub(crate) fn set_aside(&mut self, parting: Parting) -> bool {
         let log = &self.raft.store().log;
         let (first, end) = (parting.first(), log.end());

@@ -51,6 +51,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) gate: Gate,
     pub(crate) claim: Claim,
     pub(crate) doubt: Option<Doubt>,
+    pub(crate) may_have_remnants: bool,
     pub(crate) disputed_until: Instant,
     pub(crate) replacing: Replacing,
     pub(crate) size: Size,
@@ -117,6 +118,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             gate: Gate::Closed { lost: None },
             claim: Claim::default(),
             doubt: None,
+            may_have_remnants: true,
             disputed_until: now,
             replacing: Replacing::default(),
             size: Size::AS_FOUNDED,
@@ -144,7 +146,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             random,
             config,
         };
+        let is_log_damaged = matches!(found, waybill_storage::Found::Damaged(_));
         replica.examine_disk(found)?;
+        if is_log_damaged {
+            replica.keep_remnants(applied.index);
+        }
         if stored.is_ok() {
             replica.examine_store()?;
         }
@@ -257,6 +263,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     fn tick(&mut self, overdue: Duration) {
         self.tend_doubt();
+        self.settle_remnants();
         self.probe_peers();
         self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {

@@ -5,6 +5,7 @@
 //!     store/             a checkpoint of the store
 //!     damaged-store/     or its files as they were, if it was too damaged to make one
 //!     entries            records, each `length u32 | checksum u32 | payload`: a header, then numbered log entries
+//! remnants/TERM-INDEX/   the same, of a damaged log, until the member learns whether anyone has vouched
 //! ```
 
 use std::fs::{self, File};
@@ -14,9 +15,10 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rust_rocksdb::ReadTier;
 use rust_rocksdb::checkpoint::Checkpoint;
-use waybill_protocol::{LogIndex, OLDEST_FORMAT, STORED_FORMATS, decode, encode, unknown_format};
+use waybill_protocol::{LogIndex, OLDEST_FORMAT, STORED_FORMATS, Term, decode, encode, unknown_format};
 use waybill_storage::{
-    FileNumber, Found, GivenUp, Log, LogConfig, LogFiles, MemoryStore, Rows, Scan, Store, StoreError, Table,
+    FileNumber, Found, GivenUp, Log, LogConfig, LogFiles, LogPosition, MemoryStore, Rows, Scan, Store, StoreError,
+    Table,
 };
 
 use crate::database::Database;
@@ -25,6 +27,7 @@ use crate::rows::RocksRows;
 use crate::{io_error, store_error};
 
 const DIRECTORY: &str = "given-up";
+const REMNANTS: &str = "remnants";
 /// Renamed once it is whole and durable.
 const UNFINISHED: &str = "given-up.unfinished";
 
@@ -33,6 +36,8 @@ pub struct SetAside {
     pub given_up: GivenUp,
     /// From the first that was given up, or that the store lacks, whichever is earlier.
     pub entries: Vec<(LogIndex, Bytes)>,
+    /// Why some of a stopped member's entries may be missing.
+    pub log_damage: Option<String>,
     database: Option<Database>,
     empty: MemoryStore,
 }
@@ -40,13 +45,7 @@ pub struct SetAside {
 impl SetAside {
     /// Those of the store in this directory, which may be running.
     pub fn list(store: &Path) -> io::Result<Vec<PathBuf>> {
-        let found = match fs::read_dir(store.join(DIRECTORY)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            found => found?,
-        };
-        let mut paths = found.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        paths.sort();
-        Ok(paths)
+        histories_in(&store.join(DIRECTORY))
     }
 
     /// Changes nothing on the disk.
@@ -65,7 +64,7 @@ impl SetAside {
         }
         let store = path.join("store");
         let database = store.exists().then(|| Database::open_read_only(&store)).transpose()?;
-        Ok(Self { given_up, entries, database, empty: MemoryStore::default() })
+        Ok(Self { given_up, entries, database, log_damage: None, empty: MemoryStore::default() })
     }
 
     /// All that a stopped member holds, for one that can no longer rejoin its group. Changes nothing on the disk.
@@ -76,7 +75,8 @@ impl SetAside {
         let (log, found) =
             Log::open(ReadOnly(log), config, applied).map_err(|error| StoreError::Failed(error.to_string()))?;
         if let Found::Damaged(why) = found {
-            return Err(StoreError::Damaged(format!("its log: {why}")));
+            let entries = log.remnants(applied.index).into_iter().map(|(at, entry)| (at.index, entry)).collect();
+            return Ok(Self { entries, log_damage: Some(why), ..store });
         }
         let entries = log.readable_from(LogIndex(applied.index.0 + 1)).collect();
         let given_up = GivenUp { first: None, end: log.end().max(applied) };
@@ -87,7 +87,13 @@ impl SetAside {
     pub fn of_store(store: &Path) -> Result<Self, StoreError> {
         let database = Database::open_read_only(&store.join("live"))?;
         let given_up = GivenUp { first: None, end: database.applied(ReadTier::All)? };
-        Ok(Self { given_up, entries: Vec::new(), database: Some(database), empty: MemoryStore::default() })
+        Ok(Self {
+            given_up,
+            entries: Vec::new(),
+            database: Some(database),
+            log_damage: None,
+            empty: MemoryStore::default(),
+        })
     }
 }
 
@@ -136,8 +142,47 @@ pub(crate) fn write(
     given_up: GivenUp,
     entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
 ) -> Result<(), StoreError> {
+    write_in(DIRECTORY, directories, database, given_up, entries)
+}
+
+pub(crate) fn keep_remnants(
+    directories: &Directories,
+    database: Result<&Database, StoreError>,
+    entries: Vec<(LogPosition, Bytes)>,
+) -> Result<(), StoreError> {
+    let Some((&(first, _), &(end, _))) = entries.first().zip(entries.last()) else { return Ok(()) };
+    let mut entries = entries.into_iter().map(|(position, entry)| (position.index, entry));
+    write_in(REMNANTS, directories, database, GivenUp { first: Some(first.index), end }, &mut entries)
+}
+
+pub(crate) fn settle_remnants(root: &Path, term: Term) -> io::Result<()> {
+    for path in histories_in(&root.join(REMNANTS))? {
+        let name = path.file_name().unwrap_or_default();
+        let ended_in = name.to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
+        if ended_in.is_some_and(|ended_in| !term.was_vouched_since(Term(ended_in))) {
+            // By way of a name that is never taken for a whole history.
+            let doomed = root.join(UNFINISHED);
+            remove(&doomed).and_then(|()| fs::rename(&path, &doomed)).and_then(|()| remove(&doomed))?;
+        } else {
+            let directory = root.join(DIRECTORY);
+            fs::create_dir_all(&directory)?;
+            // An intact log may since have been set aside under the plain name.
+            fs::rename(&path, directory.join(name).with_extension(format!("damaged-{term}")))?;
+            sync(&directory).and_then(|()| sync(root))?;
+        }
+    }
+    Ok(())
+}
+
+fn write_in(
+    directory: &str,
+    directories: &Directories,
+    database: Result<&Database, StoreError>,
+    given_up: GivenUp,
+    entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+) -> Result<(), StoreError> {
     let root = directories.root();
-    let (directory, unfinished) = (root.join(DIRECTORY), root.join(UNFINISHED));
+    let (directory, unfinished) = (root.join(directory), root.join(UNFINISHED));
     let path = directory.join(format!("{}-{}", given_up.end.term, given_up.end.index));
     if !path.exists() {
         remove(&unfinished).and_then(|()| fs::create_dir(&unfinished)).map_err(io_error)?;
@@ -153,6 +198,16 @@ pub(crate) fn write(
         fs::rename(&unfinished, &path).map_err(io_error)?;
     }
     sync(&directory).and_then(|()| sync(root)).map_err(io_error)
+}
+
+fn histories_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let found = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        found => found?,
+    };
+    let mut paths = found.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
 }
 
 /// Its files are hard links, so it takes room only as the store moves on.

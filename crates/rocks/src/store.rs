@@ -257,4 +257,12 @@ impl ReplicaStore for RocksStore {
     ) -> Result<(), StoreError> {
         given_up::write(&self.directories, self.database(), given_up, entries)
     }
+
+    fn keep_remnants(&mut self, entries: Vec<(LogPosition, Bytes)>) -> Result<(), StoreError> {
+        given_up::keep_remnants(&self.directories, self.database(), entries)
+    }
+
+    fn settle_remnants(&mut self, term: waybill_protocol::Term) -> Result<(), StoreError> {
+        given_up::settle_remnants(self.directories.root(), term).map_err(crate::io_error)
+    }
 }

@@ -67,6 +67,12 @@ pub trait ReplicaStore: Store {
         given_up: GivenUp,
         entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
     ) -> Result<(), StoreError>;
+
+    /// As `set_aside`, for what is left of a damaged log. It is shown to nobody until `settle_remnants`.
+    fn keep_remnants(&mut self, entries: Vec<(LogPosition, Bytes)>) -> Result<(), StoreError>;
+
+    /// Given a primary's term, sets aside the remnants from before a vouching, and deletes the others.
+    fn settle_remnants(&mut self, term: Term) -> Result<(), StoreError>;
 }
 
 /// Entries that may have been acknowledged, and that the group has gone on without.

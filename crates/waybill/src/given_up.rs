@@ -60,6 +60,9 @@ pub(crate) fn run(Args { path, all }: Args) -> anyhow::Result<()> {
 }
 
 fn print(history: &SetAside) -> anyhow::Result<()> {
+    if let Some(why) = &history.log_damage {
+        eprintln!("warning: the log is damaged ({why}), so some writes may be missing, or show only in part");
+    }
     let mut output = BufWriter::new(std::io::stdout().lock());
     Salvage::new(history, &history.entries, history.given_up.first)?
         .visit(&mut |write| anyhow::Ok(writeln!(output, "{}", describe(write).into_canonical_extjson())?))?;

@@ -271,6 +271,15 @@ impl ReplicaStore for Disk {
         Ok(())
     }
 
+    /// Only an operator reads remnants, and there is none here.
+    fn keep_remnants(&mut self, _: Vec<(LogPosition, Bytes)>) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    fn settle_remnants(&mut self, _: waybill_protocol::Term) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     fn set_aside(
         &mut self,
         _: GivenUp,

@@ -279,6 +279,15 @@ impl ReplicaStore for SimulatedStore {
         Ok(())
     }
 
+    /// Only an operator reads remnants, and there is none here.
+    fn keep_remnants(&mut self, _: Vec<(LogPosition, Bytes)>) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    fn settle_remnants(&mut self, _: waybill_protocol::Term) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Nobody vouches here, so only a forged term leads to this.
     fn set_aside(&mut self, _: GivenUp, _: &mut dyn Iterator<Item = (LogIndex, Bytes)>) -> Result<(), StoreError> {
         Ok(())

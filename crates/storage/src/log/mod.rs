@@ -8,6 +8,7 @@ mod files;
 mod frame;
 mod index;
 mod recovery;
+mod remnants;
 mod scrub;
 mod segments;
 mod standing;
