@@ -418,6 +418,15 @@ pub(crate) fn time_of_token(token: &RawDocument) -> Result<bson::Timestamp> {
     Ok(bson::Timestamp { time: (time >> 32) as u32, increment: time as u32 })
 }
 
+pub(crate) fn history_of_token(token: &RawDocument) -> Result<String> {
+    Ok(token.get_str("_data")?.get(20..36).context("a malformed resume token")?.to_owned())
+}
+
+/// Stands just before the events of that time. Unlike the bare time, it is refused in any other history.
+pub(crate) fn token_before(time: bson::Timestamp, history: &str) -> RawDocumentBuf {
+    rawdoc! {"_data": format!("82{:08X}{:08X}01{history}00", time.time, time.increment)}
+}
+
 /// Whether the work may succeed if it opens its cursors again.
 pub(crate) fn may_restart(error: &anyhow::Error) -> bool {
     error.is::<CursorLost>() || code_of(error).is_some_and(|code| CURSOR_ENDED.contains(&code))

@@ -19,7 +19,7 @@ use super::outcomes::ListedOutcomes;
 use super::stream::ChangeCopier;
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listing, cluster_id, holding, pick_time, read_balancer};
-use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of};
+use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, history_of_token};
 use crate::definition::UNAUTHORIZED;
 use crate::progress::positive;
 
@@ -80,6 +80,8 @@ struct Position {
     number: u64,
     /// Absent at first, and after a gap.
     previous: Option<Segment>,
+    /// For a segment that has no previous one.
+    history: Option<String>,
     catalog: Option<(Vec<RawDocumentBuf>, Vec<Chunk>)>,
     possible: ListedOutcomes,
     certain: ListedOutcomes,
@@ -189,12 +191,14 @@ impl Archiver<'_> {
     fn add_segment(&mut self, position: &mut Position) -> Result<Segment> {
         let (archive, number) = (self.archive.clone(), position.number);
         ensure!(cluster_id(&mut self.client)? == archive.cluster(), Fatal("another cluster now has these addresses"));
-        if position.previous.is_none() {
-            self.client.run(ADMIN, &rawdoc! {"holdChanges": archive.consumer()})?;
-        }
         let is_base_due = self.is_base_due(position);
         if is_base_due {
             *position = Position { number, previous: position.previous.take(), ..Position::default() };
+        }
+        if position.previous.is_none() {
+            let held = self.client.run(ADMIN, &rawdoc! {"holdChanges": archive.consumer()})?;
+            let history = history_of_token(held.get_document("resumeToken")?)?;
+            position.history = Some(history).filter(|history| *history != archive.first_history());
         }
         let segment = self.gather(position)?;
         // An archiver that was paused for days could otherwise take a number that another has used and pruned.
@@ -223,6 +227,11 @@ impl Archiver<'_> {
             position.certain_due = Some(began + CERTAIN_LISTING_SHARE * began.elapsed());
         }
         let (began, (time, date)) = (Instant::now(), pick_time(client)?);
+        if let Some(previous) = position.previous.as_ref().filter(|previous| time <= previous.time) {
+            // It is a gap if the routers say so. Until the upgrade to format 31 is finalised, they may not.
+            self.changes.copy(client, archive, number, previous, time)?;
+            bail!("cluster time has gone back, beneath the archive's last segment");
+        }
         // If one clock is wrong, a restore refuses some seconds, and does not take one for another.
         let ([own, clusters], picking) = ([DateTime::now(), date].map(DateTime::timestamp_millis), began.elapsed());
         holding(&self.deployment, time, || {
@@ -238,10 +247,11 @@ impl Archiver<'_> {
             };
             position.catalog = Some((entries, catalog.clone()));
             let balancer = read_balancer(client)?;
-            let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it.time, time));
+            let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it, time));
             Ok(Segment {
                 number,
                 unbroken_from: position.previous.as_ref().map_or(number, |it| it.unbroken_from),
+                history: position.previous.as_ref().map_or(&position.history, |it| &it.history).clone(),
                 writer: self.writer.clone(),
                 time,
                 before_unix_ms: own.min(clusters) - picking.as_millis() as i64 - 1,

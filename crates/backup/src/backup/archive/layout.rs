@@ -44,6 +44,9 @@ pub(super) struct Segment {
     pub(super) number: u64,
     /// The number from which no change is missing. That segment has no events.
     pub(super) unbroken_from: u64,
+    /// The name that resume tokens gave the history of changes, unless that was the cluster's own. A vouching changes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) history: Option<String>,
     /// Differs for each run of the archiver.
     pub(super) writer: String,
     pub(super) time: Timestamp,
@@ -119,6 +122,11 @@ impl Archive {
 
     pub(super) fn cluster(&self) -> &str {
         &self.header.cluster
+    }
+
+    /// What resume tokens call the cluster's history until someone vouches for a disk: the end of the cluster's id.
+    pub(super) fn first_history(&self) -> String {
+        self.cluster().get(8..).unwrap_or_default().to_uppercase()
     }
 
     /// Its name as a consumer of the cluster's changes.

@@ -12,7 +12,8 @@ use waybill_client::Deployment;
 use super::Archive;
 use super::buckets::{hash_of_id, store_by_bucket};
 use super::chunks::Chunk;
-use crate::client::{ADMIN, Client, Cursor, may_restart, time_of_token};
+use super::layout::Segment;
+use crate::client::{ADMIN, Client, Cursor, may_restart, time_of_token, token_before};
 use crate::definition::count_in;
 use crate::threads::share;
 
@@ -32,6 +33,7 @@ pub(super) struct ChangeCopier {
 struct Slice<'a> {
     client: &'a mut Client,
     cursor: Option<Cursor>,
+    history: &'a str,
     /// Only later events are given.
     start: Timestamp,
     end: Timestamp,
@@ -45,15 +47,16 @@ impl ChangeCopier {
         Self { deployment, jobs, bytes_expected: u64::MAX }
     }
 
-    /// Stores the events that are later than `start`, through `end`, for the segment of this number.
+    /// Stores the events that are later than the `previous` segment, through `end`, for the segment of this number.
     pub(super) fn copy(
         &mut self,
         client: &mut Client,
         archive: &Archive,
         number: u64,
-        start: Timestamp,
+        previous: &Segment,
         end: Timestamp,
     ) -> Result<Vec<Chunk>> {
+        let (start, history) = (previous.time, &previous.history.clone().unwrap_or_else(|| archive.first_history()));
         let count = (self.bytes_expected / SLICE_BYTES_MIN).min(self.jobs.into()).max(1) as usize;
         let [first, last] = [start, end].map(|time| Duration::new(time.time.into(), time.increment.min(999_999_999)));
         let boundary = |place: usize| {
@@ -64,7 +67,7 @@ impl ChangeCopier {
         let copy_slice = |client: &mut Client, place: usize| {
             let (start, end, unfinished) = (boundary(place), boundary(place + 1), RawDocumentBuf::new());
             store_by_bucket(archive, number, |writer| {
-                Slice { client, cursor: None, start, end, token: None, unfinished }
+                Slice { client, cursor: None, history, start, end, token: None, unfinished }
                     .read(|event| writer.add(event.get_document("documentKey").map_or(Ok(0), hash_of_id)?, event))
             })
         };
@@ -124,7 +127,7 @@ impl Slice<'_> {
         let mut options = rawdoc! {"allChangesForCluster": true, "showExpandedEvents": true, "forBackup": true};
         match &self.token {
             Some(token) => options.append(cstr!("startAfter"), token),
-            None => options.append(cstr!("startAtOperationTime"), self.start),
+            None => options.append(cstr!("startAfter"), token_before(self.start, self.history)),
         }
         let command = rawdoc! {
             "aggregate": 1,
