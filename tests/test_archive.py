@@ -18,6 +18,7 @@ from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 from raw import Connection
 from s3 import BUCKET, s3_server
+from test_bad_disks import await_waiting_for, put_an_old_disk_beside_a_laggard
 from test_restored_outcomes import OUTCOME_UNKNOWN, PASSWORD, bill, new_id, running
 from test_runbooks import laid_out, losing
 from test_wrong_clocks import restart_with_clock
@@ -325,6 +326,25 @@ def test_lost_history_is_a_gap_that_no_restore_crosses(target, tmp_path):
     for moment, expected in [(early, ["early"]), ("latest", ["early", "missed"])]:
         restore(new.uri, tmp_path, moment, "--drop")
         assert sorted(ids(restored.shop.things.find())) == expected
+
+
+def test_a_vouching_makes_one_gap_and_no_more(target, tmp_path):
+    archive = tmp_path / "archive"
+    with running(groups=1) as (cluster, client):
+        client.shop.things.insert_one({"_id": "early"})
+        with following(cluster.uri, archive):
+            archived(client, archive)
+        holder, old = put_an_old_disk_beside_a_laggard(cluster, client.shop.things, tmp_path / "copy", "kept")
+        await_waiting_for(cluster, old, "vouch")
+        cluster.run("vouch", old["name"], "--accept-data-loss")
+        client.shop.things.insert_one({"_id": "late"})
+        cluster.run("start", holder["name"])
+        with following(cluster.uri, archive):
+            client.shop.things.insert_one({"_id": "later"})
+            archived(client, archive)
+    assert len(stretches(archive)) == 2
+    restore(target[0].uri, archive, "latest")
+    assert sorted(ids(target[1].shop.things.find())) == ["early", "late", "later"]
 
 
 def test_a_lost_groups_ranges_come_back_as_they_last_were(tmp_path):
