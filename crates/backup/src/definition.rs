@@ -10,7 +10,7 @@ use waybill_protocol::RESTORING_OPTION;
 
 use crate::client::{ADMIN, Client, code_of, documents};
 
-const LIFETIME: &str = "expireAfterSeconds";
+pub(crate) const LIFETIME: &str = "expireAfterSeconds";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;

@@ -9,7 +9,7 @@ use waybill_document::{Code, field};
 use super::state::{Carried, Exact, StateFile};
 use super::survey::{obstacle, zones_to_carry};
 use crate::client::{Client, code_of};
-use crate::definition::{Definition, without};
+use crate::definition::{Definition, LIFETIME, without};
 use crate::key_zones::ZoneRanges;
 
 /// By namespace, all that is carried of a collection but its documents.
@@ -103,7 +103,8 @@ fn alter(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Resu
         eprintln!("warning: someone has dropped {} from the target. It is copied again.", wanted.namespace());
         return Ok(None);
     };
-    if known.options.0 != wanted.options || known.listed_options.as_ref().is_some_and(|listed| listed.0 != options) {
+    let is_as_made = known.listed_options.as_ref().is_none_or(|listed| listed.0 == options);
+    if known.options.0 != wanted.options || !is_as_made || field(&options, LIFETIME).is_some() {
         if wanted.is_view() {
             return Ok(None);
         }
@@ -150,6 +151,7 @@ fn change_options(wanted: &Definition, old: &RawDocumentBuf, held: &RawDocumentB
         "validationLevel": "strict",
         "validationAction": "error",
         "changeStreamPreAndPostImages": {"enabled": false},
+        "expireAfterSeconds": "off",
     };
     let is_removed = |name: &str| field(held, name).is_some() && field(&wanted.options, name).is_none();
     // `collMod` refuses an option that cannot change, such as a collation.
@@ -171,7 +173,7 @@ fn drop_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) 
         let is_as_made = known.listed_indexes.get(&name).is_none_or(|listed| *listed == index);
         // One that the target alone has may stay, unless it would refuse or delete what the source keeps.
         let has_rule = ["unique", "prepareUnique"].iter().any(|flag| index.0.get_bool(flag).unwrap_or(false))
-            || field(&index.0, "expireAfterSeconds").is_some();
+            || field(&index.0, LIFETIME).is_some();
         let is_stray = given.is_none() && has_rule && !file.selection().excludes_index(&namespace, &index.0);
         if is_as_wanted && is_as_made && !is_stray || field(&index.0, "clustered").is_some() {
             continue;
