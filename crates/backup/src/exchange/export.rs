@@ -11,7 +11,7 @@ use waybill_catalog::Buckets;
 use super::input;
 use super::layout::{
     METADATA, Name, STANDARD_STREAM, UNFINISHED, entries, is_internal, name_files, stem_of, stem_of_buckets,
-    stems_with_metadata, write_metadata,
+    stem_of_mark, stems_with_metadata, write_metadata,
 };
 use super::output::Output;
 use crate::client::{Client, Target, code_of};
@@ -161,6 +161,10 @@ impl Export<'_> {
         for entry in fs::read_dir(&self.args.out).into_iter().flatten().flatten().filter(|_| self.args.db.is_none()) {
             if entry.path().is_dir() && definitions.iter().all(|it| entry.file_name() != *it.database) {
                 eprintln!("warning: {} is not of this export, but an import would read it", entry.path().display());
+                // Beside any collection's files, a mark still says that they are only a part of their database.
+                if entries(&entry.path()).is_ok_and(|paths| name_files(paths).is_empty()) {
+                    hide_stale_files(&entry.path(), &[])?;
+                }
             }
         }
         Ok(())
@@ -231,14 +235,20 @@ impl Export<'_> {
 /// Those of collections that have been dropped since an earlier export. They may be the last copy, so they are kept.
 fn hide_stale_files(directory: &Path, definitions: &[Definition]) -> Result<()> {
     let is_view = BTreeMap::from_iter(definitions.iter().map(|it| (stem_of(&it.name), it.is_view())));
-    let files = name_files(entries(directory)?);
-    let dumped = stems_with_metadata(&files);
+    let paths = entries(directory)?;
+    let marked = Vec::from_iter(paths.iter().filter_map(|path| stem_of_mark(path)).map(str::to_owned));
+    let files = name_files(paths);
+    let mut dumped = stems_with_metadata(&files);
+    dumped.extend(marked.iter().cloned());
     for (name, path) in &files {
         if dumped.contains(&name.stem) && is_view.get(&name.stem).is_none_or(|&it| it && name.format.is_some()) {
             let hidden = path.with_file_name(format!(".{}.dropped", path.file_name().unwrap_or_default().display()));
             eprintln!("warning: {} is of a collection that has gone. It is now {}", path.display(), hidden.display());
             fs::rename(path, hidden)?;
         }
+    }
+    for stem in marked.into_iter().filter(|stem| !is_view.contains_key(stem)) {
+        fs::remove_file(directory.join(stem + UNFINISHED))?;
     }
     Ok(())
 }

@@ -78,6 +78,12 @@ pub(super) fn stem_of_buckets(series: &str) -> Option<String> {
     Some([Buckets::PREFIX, &stem_of(series)].concat()).filter(|stem| stem.len() <= STEM_BYTES_MAX)
 }
 
+/// Absent unless it marks a collection as unfinished.
+pub(super) fn stem_of_mark(path: &Path) -> Option<&str> {
+    let stem = path.file_name()?.to_str()?.strip_suffix(UNFINISHED)?;
+    path.metadata().is_ok_and(|it| it.is_file() && it.len() == 0).then_some(stem)
+}
+
 /// In any case.
 fn strip_ending<'a>(name: &'a str, ending: &str) -> Option<&'a str> {
     let (stem, own) = name.split_at_checked(name.len().checked_sub(ending.len())?)?;
