@@ -7,7 +7,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bson::Document;
 use parking_lot::Mutex;
 use waybill_client::{Deployment, UriDatabase};
@@ -108,7 +108,8 @@ impl ImportArgs {
     fn find_sources(&self, problems: &Problems) -> Result<(Vec<Source>, Option<Archive>)> {
         let in_uri = if self.db.is_some() { None } else { self.target.database()? };
         let database = self.db.as_deref().or(in_uri.as_ref().map(|it| it.name.as_str()));
-        let choice = Choice { database, collection: self.collection.as_deref(), format: self.format };
+        let choice =
+            Choice { database, collection: self.collection.as_deref(), format: self.format, replaces: self.drop };
         let path = &self.from;
         ensure!(path == STANDARD_STREAM || path.exists(), "{} does not exist", path.display());
         let (mut sources, archive) = match (!path.is_dir()).then(|| Input::open(path)).transpose()? {
@@ -130,12 +131,7 @@ impl ImportArgs {
             );
             eprintln!("Importing as with --db {name}, since --uri names that database.");
         }
-        if let Some(mark) = sources.iter().find_map(|it| it.unfinished_mark.as_ref()).filter(|_| self.drop) {
-            bail!(
-                "{} shows that an export did not finish, so the files beside it may be old or incomplete",
-                mark.display()
-            );
-        }
+        sources.iter().filter_map(|it| it.unfinished_mark.as_ref()).try_for_each(|it| choice.check_unfinished(it))?;
         ensure!(!sources.is_empty(), "{} has nothing to import", path.display());
         for source in &mut sources {
             ensure!(source.definition.database != STAGING, "the database {STAGING} is only for restores");

@@ -16,7 +16,7 @@ use super::dumped_keys::DumpedKeys;
 use super::input::{Format, Input, TextOptions};
 use super::layout::{
     Name, STANDARD_STREAM, UNFINISHED, apply_metadata, entries, find_metadata, is_internal, is_prelude, name_files,
-    name_of_readable, read_metadata,
+    name_of_readable, read_metadata, stem_of, stem_of_mark,
 };
 use crate::definition::Definition;
 use crate::problems::Problems;
@@ -65,6 +65,7 @@ pub(super) struct Choice<'a> {
     pub(super) database: Option<&'a str>,
     pub(super) collection: Option<&'a str>,
     pub(super) format: Option<Format>,
+    pub(super) replaces: bool,
 }
 
 impl Source {
@@ -114,12 +115,12 @@ impl Source {
         let (mut sources, mut outermost) = (Vec::new(), Folder::read(directory)?.sources()?);
         for entry in entries(directory)? {
             if !entry.is_dir() || is_hidden(&entry) {
-                name_if_skipped(&entry, choice, problems);
+                name_if_skipped(&entry, choice, problems)?;
                 continue;
             }
             sources.extend(Folder::read(&entry)?.sources()?);
             if choice.database.is_none_or(|it| entry.ends_with(it)) || !outermost.is_empty() {
-                entries(&entry)?.iter().for_each(|inner| name_if_skipped(inner, choice, problems));
+                entries(&entry)?.iter().try_for_each(|inner| name_if_skipped(inner, choice, problems))?;
             }
         }
         // A collection of this name would have its metadata.
@@ -202,6 +203,16 @@ impl Source {
 }
 
 impl Choice<'_> {
+    /// What a failed export has left may be added, but replaces nothing.
+    pub(super) fn check_unfinished(&self, mark: &Path) -> Result<()> {
+        ensure!(
+            !self.replaces,
+            "{} shows that an export did not finish, so the files beside it may be old or incomplete",
+            mark.display()
+        );
+        Ok(())
+    }
+
     fn includes(&self, definition: &Definition) -> bool {
         self.database.is_none_or(|it| it == definition.database)
             && self.collection.is_none_or(|it| it == definition.name)
@@ -244,14 +255,17 @@ impl Folder {
     }
 }
 
-fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
+fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) -> Result<()> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    if name_of_readable(path).is_some() || choice.collection.is_some_and(|it| !name.starts_with(it)) {
+    if let Some(stem) = stem_of_mark(path) {
+        if choice.collection.is_none_or(|it| stem_of(it) == stem) {
+            choice.check_unfinished(path)?;
+            problems.report(path.display(), "the export of that collection did not finish");
+        }
+    } else if name_of_readable(path).is_some() || choice.collection.is_some_and(|it| !name.starts_with(it)) {
         // It is imported, or was not asked for.
     } else if is_hidden(path) {
         eprintln!("Skipping {}, which is hidden.", path.display());
-    } else if name.ends_with(UNFINISHED) {
-        problems.report(path.display(), "the export of that collection did not finish");
     } else if path.is_dir() {
         problems.report(path.display(), "it is a directory inside a database's; import it by itself");
     } else {
@@ -261,6 +275,7 @@ fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
             format_args!("its name does not end in .bson, .json, .jsonl, .csv or .tsv; {advice}"),
         );
     }
+    Ok(())
 }
 
 fn is_hidden(path: &Path) -> bool {
