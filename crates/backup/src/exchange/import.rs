@@ -152,7 +152,8 @@ impl ImportArgs {
             }
         }
         let (mut names, mut jobs) = (BTreeMap::new(), Vec::new());
-        for source in sources {
+        for mut source in sources {
+            source.look_up_series(client)?;
             let Source { definition, path, contents, .. } = &source;
             let Definition { database, name, .. } = definition;
             if !names.contains_key(database) {
@@ -179,7 +180,7 @@ impl ImportArgs {
     fn load_files(&self, deployment: &Deployment, loader: &Loader, jobs: &[Job]) -> Result<Vec<Option<Loaded>>> {
         let load = |client: &mut Client, job: &Job, failure: &Failure| {
             let mut records = job.source.records(&self.text, job.replacement.is_some())?.peekable();
-            if let Some((_, Err(refusal))) = records.next_if(|_| job.source.has_compressed_buckets.load(Relaxed)) {
+            if let Some((_, Err(refusal))) = records.next_if(|_| job.source.has_unreadable_buckets.load(Relaxed)) {
                 loader.problems.report(job.source.definition.namespace(), refusal);
                 return Ok(None);
             }
@@ -257,8 +258,11 @@ fn replace(client: &mut Client, jobs: &[Job], loaded: Result<Vec<Option<Loaded>>
 
 impl Job {
     fn begin<'a>(&self, client: &mut Client, loader: &'a Loader) -> Result<Option<Load<'a>>> {
-        let stand_in = self.replacement.as_ref().map(|replacement| &replacement.stand_in);
-        loader.begin(client, &self.source.definition, stand_in, &self.source.path)
+        let stand_in = self
+            .replacement
+            .as_ref()
+            .map(|it| Definition { options: self.source.options().clone(), ..it.stand_in.clone() });
+        loader.begin(client, &self.source.definition, stand_in.as_ref(), &self.source.path)
     }
 
     fn failure(&self) -> String {

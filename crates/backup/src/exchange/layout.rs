@@ -90,13 +90,15 @@ fn strip_ending<'a>(name: &'a str, ending: &str) -> Option<&'a str> {
     own.eq_ignore_ascii_case(ending).then_some(stem)
 }
 
-/// Those whose names say what they hold. The buckets of a time series get the stem of its metadata.
+/// Those whose names say what they hold. The buckets of a time series get its stem, even if its metadata is missing.
 pub(super) fn name_files(paths: Vec<PathBuf>) -> Vec<(Name, PathBuf)> {
     let mut files = Vec::from_iter(paths.into_iter().filter_map(|path| Some((name_of_readable(&path)?, path))));
     let dumped = stems_with_metadata(&files);
     for (name, _) in files.iter_mut().filter(|(name, _)| !dumped.contains(&name.stem)) {
-        if let Some(series) = name.stem.strip_prefix(Buckets::PREFIX).and_then(|stem| dumped.get(stem)) {
-            name.stem.clone_from(series);
+        if let Some(series) = name.stem.strip_prefix(Buckets::PREFIX)
+            && (name.format == Some(Format::Bson) || dumped.contains(series))
+        {
+            name.stem = series.to_owned();
         }
     }
     files

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use parking_lot::Mutex;
 use waybill_catalog::Buckets;
-use waybill_document::Code;
+use waybill_document::{Code, field};
 
 use super::archive::Archive;
 use super::dumped_keys::DumpedKeys;
@@ -18,11 +19,14 @@ use super::layout::{
     Name, STANDARD_STREAM, UNFINISHED, apply_metadata, entries, find_metadata, is_internal, is_prelude, name_files,
     name_of_readable, read_metadata, stem_of, stem_of_mark,
 };
+use crate::client::Client;
 use crate::definition::Definition;
 use crate::problems::Problems;
 use crate::records::Record;
 
 const OPLOG: &str = "Waybill cannot replay an oplog; make the dump while nothing is writing";
+const BARE_BUCKETS: &str =
+    "these are the buckets of a time series: put its .metadata.json beside them, or make that time series first";
 
 /// One collection's files.
 pub(super) struct Source {
@@ -38,7 +42,11 @@ pub(super) struct Source {
     /// What a failed export has left beside it.
     pub(super) unfinished_mark: Option<PathBuf>,
     /// One has been met. Only the first is reported.
-    pub(super) has_compressed_buckets: AtomicBool,
+    pub(super) has_unreadable_buckets: AtomicBool,
+    /// One has been met that has no metadata.
+    pub(super) has_bare_buckets: AtomicBool,
+    /// Only the option `timeseries` of the collection that it goes to. See `look_up_series`.
+    pub(super) target_series: RawDocumentBuf,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -169,16 +177,44 @@ impl Source {
 
     /// The measurements of a bucket. Any other record is given as it is.
     pub(super) fn unpack(&self, (position, record): Record) -> Vec<Record> {
-        let (Some(buckets), Ok(bucket)) = (Buckets::of_options(&self.definition.options), &record) else {
-            return vec![(position, record)];
+        let Ok(bucket) = &record else { return vec![(position, record)] };
+        let refuse_all = |problem| {
+            Vec::from_iter((!self.has_unreadable_buckets.swap(true, Relaxed)).then_some((position, Err(problem))))
         };
+        let mut options = &self.definition.options;
+        if self.is_bare_bson() && is_bucket(bucket) {
+            options = &self.target_series;
+            self.has_bare_buckets.store(true, Relaxed);
+            if !names_fields_of(options, bucket).unwrap_or(false) {
+                return refuse_all(anyhow!(BARE_BUCKETS));
+            }
+        }
+        let Some(buckets) = Buckets::of_options(options) else { return vec![(position, record)] };
         match buckets.unpack(bucket) {
             Ok(measurements) => measurements.into_iter().map(|it| (position, Ok(it))).collect(),
-            Err(error) if error.code == Code::NotImplemented && self.has_compressed_buckets.swap(true, Relaxed) => {
-                vec![]
-            }
+            Err(error) if error.code == Code::NotImplemented => refuse_all(anyhow!(error.message)),
             Err(error) => vec![(position, Err(anyhow!(error.message)))],
         }
+    }
+
+    /// Buckets do not name their `metaField`. With no metadata, only the time series that they go to can.
+    pub(super) fn look_up_series(&mut self, client: &mut Client) -> Result<()> {
+        if self.is_bare_bson()
+            && let Some(target) = self.definition.look_up(client)?
+            && let Ok(series) = target.options.get_document("timeseries")
+        {
+            self.target_series = rawdoc! {"timeseries": series.to_owned()};
+        }
+        Ok(())
+    }
+
+    /// Those of its replacement, once a record has been read.
+    pub(super) fn options(&self) -> &RawDocumentBuf {
+        if self.has_bare_buckets.load(Relaxed) { &self.target_series } else { &self.definition.options }
+    }
+
+    fn is_bare_bson(&self) -> bool {
+        self.contents == Contents::File(Format::Bson) && self.definition.kind.is_empty()
     }
 
     fn new(definition: Definition, path: &Path, contents: Contents, is_ordinary: bool) -> Self {
@@ -191,7 +227,9 @@ impl Source {
             is_mongodbs_own,
             is_moved: false,
             unfinished_mark: None,
-            has_compressed_buckets: false.into(),
+            has_unreadable_buckets: false.into(),
+            has_bare_buckets: false.into(),
+            target_series: rawdoc! {},
         }
     }
 
@@ -276,6 +314,19 @@ fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) -> Result<(
         );
     }
     Ok(())
+}
+
+fn is_bucket(document: &RawDocument) -> bool {
+    let is_control = |control| ["version", "min", "max"].iter().all(|name| field(control, name).is_some());
+    document.iter().flatten().all(|(name, _)| matches!(name.as_str(), "_id" | "control" | "meta" | "data"))
+        && document.get_document("control").is_ok_and(is_control)
+        && document.get_document("data").is_ok()
+}
+
+fn names_fields_of(options: &RawDocument, bucket: &RawDocument) -> Result<bool> {
+    let series = options.get_document("timeseries")?;
+    let has_time = field(bucket.get_document("data")?, series.get_str("timeField")?).is_some();
+    Ok(has_time && (field(bucket, "meta").is_none() || field(series, "metaField").is_some()))
 }
 
 fn is_hidden(path: &Path) -> bool {
