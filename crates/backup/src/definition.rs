@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
+use bson::{Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
 use waybill_document::{IndexSpec, field};
 use waybill_protocol::RESTORING_OPTION;
@@ -14,7 +14,7 @@ pub(crate) const LIFETIME: &str = "expireAfterSeconds";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
-const NAMESPACE_EXISTS: i32 = 48;
+pub(crate) const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Definition {
@@ -124,18 +124,21 @@ impl Definition {
     }
 
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
-        self.create_by(client, rawdoc! {"create": self.name.as_str()})
+        client.change(&self.database, &self.creation())
     }
 
-    fn create_by(&self, client: &mut Client, mut command: RawDocumentBuf) -> Result<()> {
+    pub(crate) fn creation(&self) -> RawDocumentBuf {
+        let mut command = rawdoc! {"create": self.name.as_str()};
         self.options.iter().flatten().for_each(|(name, value)| command.append(name, value));
-        client.change(&self.database, &command)
+        command
     }
 
     /// Whether or not it can be used: a validator or a view may no longer parse, and views that were defined at the same
     /// moment may form a cycle, or too long a chain.
     pub(crate) fn create_as_it_was(&self, client: &mut Client) -> Result<()> {
-        self.create_by(client, rawdoc! {"create": self.name.as_str(), "checkNesting": false})
+        let mut command = self.creation();
+        command.append(cstr!("checkNesting"), false);
+        client.change(&self.database, &command)
     }
 
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {

@@ -20,6 +20,7 @@ use super::layout::{Name, STANDARD_STREAM, is_internal, remove_storage_options};
 use super::load::{Load, Loaded, Loader};
 use super::replacement::{NONE_REPLACED, Replacement};
 use super::sources::{Choice, Contents, Source};
+use super::time_series::HalfReplaced;
 use crate::client::{Client, InsertMode, Target};
 use crate::definition::{Definition, STAGING, list_names};
 use crate::json;
@@ -248,9 +249,11 @@ fn replace(client: &mut Client, jobs: &[Job], loaded: Result<Vec<Option<Loaded>>
     if replacements.peek().is_none() {
         return whole.map(drop);
     }
-    whole.context(NONE_REPLACED).and_then(|whole| Replacement::complete_all(client, &whole)).inspect_err(|_| {
+    whole.context(NONE_REPLACED).and_then(|whole| Replacement::complete_all(client, &whole)).inspect_err(|error| {
+        let kept = error.downcast_ref().map(|HalfReplaced { stand_in }| stand_in);
+        let mut unwanted = replacements.filter(|it| Some(&it.stand_in.name) != kept);
         client.stop_at_losses(false);
-        if let Err(error) = replacements.try_for_each(|replacement| replacement.abandon(client)) {
+        if let Err(error) = unwanted.try_for_each(|replacement| replacement.abandon(client)) {
             eprintln!("warning: collections named tmp.import.* are left, until this is run again: {error:#}");
         }
     })

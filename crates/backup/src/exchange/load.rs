@@ -197,7 +197,7 @@ impl Load<'_> {
     }
 }
 
-/// Makes a collection with the documents of another.
+/// Gives a collection the documents of another, and its own indexes.
 pub(super) fn copy(client: &mut Client, from: &Definition, to: &Definition) -> Result<()> {
     let (mode, problems) = (InsertMode { ordered: true, validated: true, restores: false }, Problems::default());
     let loader = Loader { mode, progress: Progress::new(0, None), problems: &problems };
@@ -212,7 +212,7 @@ pub(super) fn copy(client: &mut Client, from: &Definition, to: &Definition) -> R
     load.finish(client, None).map(drop)
 }
 
-fn shard(client: &mut Client, definition: &Definition) -> Result<()> {
+pub(super) fn shard(client: &mut Client, definition: &Definition) -> Result<()> {
     // Those that may serve the key come first, lest sharding make one of its own.
     for index in definition.secondary_indexes().filter(|index| may_serve_shard_key(index, definition) == Some(true)) {
         definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
@@ -241,7 +241,7 @@ fn shard_existing(client: &mut Client, definition: &Definition) -> Result<()> {
 }
 
 /// A new time series collection begins with an index, which the one that was dumped may have lost or replaced.
-fn drop_unlisted_indexes(client: &mut Client, definition: &Definition) -> Result<()> {
+pub(super) fn drop_unlisted_indexes(client: &mut Client, definition: &Definition) -> Result<()> {
     if !definition.is_time_series() || definition.indexes.is_empty() && definition.kind != "timeseries" {
         return Ok(());
     }

@@ -16,6 +16,7 @@ mod rows;
 mod sources;
 mod table;
 mod text;
+mod time_series;
 
 pub use export::ExportArgs;
 pub use import::ImportArgs;

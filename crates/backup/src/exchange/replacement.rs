@@ -8,7 +8,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bson::oid::ObjectId;
 use bson::rawdoc;
 
-use super::load::{Loaded, copy};
+use super::load::Loaded;
+use super::time_series;
 use crate::client::Client;
 use crate::definition::Definition;
 use crate::hex;
@@ -105,10 +106,7 @@ impl Swap {
         if real.is_view() {
             new.drop(client).and_then(|()| aside(real).drop(client))
         } else if old.iter().chain([new]).any(Definition::is_time_series) && !client.is_waybill()? {
-            // MongoDB renames nothing from or to the name of a time series.
-            real.drop(client)?;
-            copy(client, new, real)?;
-            new.drop(client)
+            time_series::replace(client, real, old.as_ref(), new)
         } else {
             new.rename(client, real, true)
         }
