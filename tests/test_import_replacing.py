@@ -130,6 +130,28 @@ def test_an_export_that_failed_in_an_old_directory_replaces_nothing(own, client,
     assert state(client) == before
 
 
+def fail_to_export(cluster, collection, directory):
+    collection.insert_many({} for _ in range(200))
+    with relay(cluster, lambda name, *_: name == "getMore") as uri:
+        waybill("export", "--uri", uri, "--out", directory, "--jobs", 1, succeeds=False)
+
+
+def test_an_export_that_failed_before_a_collections_first_file_replaces_nothing(own, client, monday):
+    fail_to_export(own, client.shop.payments, monday)
+    client.shop.invoices.insert_one({"_id": 3})
+    for source in monday, monday / "shop":
+        assert "did not finish" in waybill("import", "--uri", own.uri, "--from", source, "--drop", succeeds=False)
+        assert ids(client.shop.invoices.find()) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("database", ["shop", "yard"])
+def test_an_export_removes_the_mark_of_a_dropped_collection(own, client, monday, database):
+    fail_to_export(own, client[database].scratch, monday)
+    client[database].scratch.drop()
+    waybill("export", "--uri", own.uri, "--out", monday)
+    waybill("import", "--uri", own.uri, "--from", monday, "--drop")
+
+
 def test_an_export_into_an_old_directory_brings_back_no_dropped_collection(own, client, monday):
     client.shop.invoices.rename("bills")
     waybill("export", "--uri", own.uri, "--out", monday)

@@ -2,11 +2,12 @@
 
 import datetime
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 from harness import ROOT, Cluster, fails, free_ports
 from pymongo import MongoClient
-from tools import contents, definition, waybill
+from tools import contents, definition, relay, waybill
 
 pytestmark = pytest.mark.waybill_only
 
@@ -126,6 +127,41 @@ def test_an_export_of_mongodbs_time_series_is_imported_on_either_side(uri, db, m
         waybill("import", "--uri", side, "--from", tmp_path, "--drop")
         assert by_id(readings.find()) == by_id(MEASUREMENTS) and "celsius_1" in readings.index_information()
         assert not [name for name in readings.database.list_collection_names() if "tmp." in name]
+
+
+@pytest.mark.parametrize("trouble", ["no $out", "an insert", "a lost create", "no copy"])
+def test_mongodb_keeps_a_whole_time_series_through_its_replacement(db, mongodb, tmp_path, trouble):
+    theirs, met = stock(mongodb[1][db.name]), []
+    dumped, succeeds = definition(theirs), not trouble.startswith("no")
+    waybill("export", "--uri", mongodb[0], "--db", db.name, "--out", tmp_path)
+    if trouble != "no $out":
+        theirs.database.command("collMod", "readings", timeseries={"granularity": "hours"})
+
+    def interfere(name, command, _frame):
+        if succeeds and command.get("create") == "readings" and not met:
+            met.append(trouble == "an insert" and theirs.insert_one({"at": AT}))
+            return trouble == "a lost create"
+        return not succeeds and (name == "aggregate" or command.get("createIndexes") == "readings")
+
+    with relay(SimpleNamespace(ports=[mongodb[1].address[1]]), interfere) as uri:
+        said = waybill("import", "--uri", uri, "--from", tmp_path, "--drop", succeeds=succeeds)
+    if trouble == "no copy":
+        [theirs] = [theirs.database[name] for name in theirs.database.list_collection_names() if f"kept as {name}" in said]
+    assert by_id(theirs.find()) == by_id(MEASUREMENTS) and definition(theirs) == dumped
+
+
+def test_buckets_without_metadata_are_unpacked_or_refused(uri, db, tmp_path):
+    options = stock(db).options()
+    waybill("export", "--uri", uri, "--db", db.name, "--out", tmp_path)
+    (tmp_path / db.name / "readings.metadata.json").unlink()
+    load = ["import", "--uri", uri, "--drop", "--from"]
+    for source in [tmp_path / db.name / "system.buckets.readings.bson", "--collection", "readings"], [tmp_path]:
+        db.readings.insert_one({"at": AT})
+        waybill(*load, *source)
+        assert by_id(db.readings.find()) == by_id(MEASUREMENTS) and db.readings.options()["timeseries"] == options["timeseries"]
+    db.readings.drop()
+    assert "make that time series first" in waybill(*load, tmp_path, succeeds=False)
+    assert "readings" not in db.list_collection_names()
 
 
 def test_a_migration_to_mongodb_lists_a_time_series_as_an_obstacle(uri, db, mongodb, tmp_path):
