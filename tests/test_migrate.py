@@ -329,12 +329,11 @@ def test_a_cut_over_that_has_started_expiry_can_still_resume(pair, migration, is
 def test_a_time_series_stops_expiring_after_a_failed_cut_over(pair, migration):
     old, new = migration.old, migration.new
     old.create_collection("readings", timeseries={"timeField": "at"}, expireAfterSeconds=3600)
-    with relay(pair[1], lambda _, command, __: "expireAfterSeconds" in command and old.trucks.insert_one({}) and False) as uri:
+    with relay(pair[1], lambda _, command, __: command.get("expireAfterSeconds") == 3600 and old.trucks.insert_one({}) and False) as uri:
         migration.go_through(uri)
         assert "still changing" in migration.cut_over(succeeds=False)
-    old.command("collMod", "readings", expireAfterSeconds="off")
-    migration.go_through(pair[1].uri)
-    migration.cut_over()
+        old.command("collMod", "readings", expireAfterSeconds="off")
+        migration.cut_over()
     assert new.readings.options() == old.readings.options()
 
 

@@ -34,7 +34,7 @@ def finding():
                 gate.open()
                 assert process.wait(60) == 1, migration.output()
         old.command("collMod", "readings", expireAfterSeconds="off")
-        at = datetime.datetime.fromtimestamp(time.time() - LIFETIME_S + LEFT_S, datetime.timezone.utc)
+        at = datetime.datetime.fromtimestamp(time.time() - LIFETIME_S + LEFT_S, datetime.UTC)
         old.readings.insert_many({"at": at, "n": n} for n in range(100))
         assert migration.run("--cut-over") == 0, migration.output()
         lifetime = new.readings.options().get("expireAfterSeconds")

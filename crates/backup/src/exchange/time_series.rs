@@ -53,7 +53,9 @@ fn overwrite(client: &mut Client, new: &Definition, wanted: &Definition) -> Resu
         outcome => outcome?,
     }
     drop_unlisted_indexes(client, wanted)?;
-    wanted.secondary_indexes().try_for_each(|index| wanted.create_index(client, index))?;
+    let held = wanted.look_up(client)?.context("something else has dropped it")?.indexes;
+    let mut missing = wanted.secondary_indexes().filter(|index| !held.contains(index));
+    missing.try_for_each(|index| wanted.create_index(client, index))?;
     Ok(true)
 }
 
