@@ -122,6 +122,8 @@ UNREADABLE = [
     ("tariffs.tsv", '"_id"\t"owner"\n"P1"\t"Meier"\n', "--format csv --delimiter tab"),
     ("tariffs.tsv", '_id\towner\nP1\t"Meier, Hans"\n', "--format csv --delimiter tab"),
     ("tariffs.tsv", "crates\tweight\n1.200\t1,5\n", "thousands"),
+    ("tariffs.tsv", "crates\tweight\n1.200\t1.300,50\n", "thousands"),
+    ("tariffs.tsv", "crates\tweight\n" + "1.200\t1\n" * 120 + "1\t1,5\n", "thousands"),
     ("tariffs.csv", "Tariffs, March\n\nsku,place\nA,Oslo\n", "title"),
     ("tariffs.csv", "Tariffs,,\nPrinted today,,\n,,\n" + TABLE, "title"),
     ("tariffs.csv", '"Tariffs, March"\n' + TABLE, "title"),
@@ -140,6 +142,13 @@ def test_nothing_is_replaced_by_a_file_that_is_not_whole(client, load, name, con
     assert cause == "E11000" or cause in load(name, content, "--dry-run", "--drop", succeeds=False)
     assert ids(client.yard.tariffs.find()) == ["live"]
     assert not [name for name in client.yard.list_collection_names() if name.startswith("tmp.")]
+
+
+@pytest.mark.parametrize("content", ["Ada;1,5;\nBo;2,25;\n", "Ada;1,5\nBo;2,25\n3,75\n"])
+def test_a_table_with_no_header_is_not_split_at_its_decimal_commas(client, load, content):
+    client.yard.tariffs.insert_one({"_id": "live"})
+    assert "--delimiter" in load("tariffs.csv", content, "--fields", "name,kg", "--drop", succeeds=False)
+    assert ids(client.yard.tariffs.find()) == ["live"]
 
 
 def test_a_doubt_about_a_table_can_be_settled(client, load):

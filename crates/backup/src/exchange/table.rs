@@ -72,6 +72,8 @@ pub(super) struct TableRecords<'a, R> {
     options: &'a TableOptions,
     /// Spreadsheets add columns with no name and no values.
     columns: Vec<Option<Column>>,
+    marks: DecimalMarks,
+    replaces: bool,
     has_ended: bool,
 }
 
@@ -98,8 +100,9 @@ impl<'a, R: Read> TableRecords<'a, R> {
         } else {
             Column::all(&names, options.columns_have_types)?
         };
-        check_decimal_marks(&columns, &first, replaces)?;
-        Ok(Self { rows: first.into_iter().chain(rows), options, columns, has_ended: false })
+        let mut marks = DecimalMarks::default();
+        first.iter().flat_map(|row| &row.values).try_for_each(|values| marks.check(&columns, values, replaces))?;
+        Ok(Self { rows: first.into_iter().chain(rows), options, columns, marks, replaces, has_ended: false })
     }
 
     fn to_document(&self, values: &[String]) -> Result<Document> {
@@ -133,6 +136,9 @@ impl<R: Read> Iterator for TableRecords<'_, R> {
             Ok(values) => values,
             Err(error) => return Some((position, Err(error))),
         };
+        if let Err(doubt) = self.marks.check(&self.columns, &values, self.replaces) {
+            return Some((position, Err(doubt)));
+        }
         match (self.to_document(&values), self.options.parse_grace) {
             (Err(error), Grace::Stop) => {
                 self.has_ended = true;
@@ -154,7 +160,8 @@ fn check_separator(rows: &[Row], usual: u8, names: usize) -> Result<()> {
             (_, true) if usual == b'\t' => false,
             (0, true) => first.separators[place] > 0,
             (0, false) => first.separators[place] > 0 || 2 * counts.filter(|&count| count > 0).count() > rows.len(),
-            _ => names > 1 && counts.into_iter().all(|count| count + 1 == names),
+            // Rows may end in empty columns, and a few may be short.
+            _ => names > 1 && 2 * counts.filter(|count| count + 1 >= names).count() > rows.len(),
         };
         let [other, usual] = [other, usual].map(char::from);
         ensure!(
@@ -197,21 +204,37 @@ fn read_header(
     Ok(columns)
 }
 
-/// Beside `1,5`, the point in `1.200` may separate thousands.
-fn check_decimal_marks(columns: &[Option<Column>], rows: &[Row], replaces: bool) -> Result<()> {
-    let values = rows.iter().flat_map(|row| &row.values).flat_map(|values| columns.iter().zip(values));
-    let mut untyped =
-        values.filter(|(column, _)| column.as_ref().is_some_and(Column::is_untyped)).map(|it| it.1.trim());
-    let places_after = |mark: char, text: &str| {
-        let (whole, fraction) = text.trim_start_matches('-').split_once(mark)?;
-        [whole, fraction].iter().all(|digits| digits.parse::<u64>().is_ok()).then_some(fraction.len())
-    };
-    let comma = untyped.clone().find(|text| places_after(',', text).is_some_and(|places| places != 3));
-    if let Some((comma, point)) = comma.zip(untyped.find(|text| places_after('.', text) == Some(3))) {
+/// Beside `1,5` or `1.300,50`, the point in `1.200` may separate thousands. These are the first value of each kind.
+#[derive(Default)]
+struct DecimalMarks {
+    comma: Option<String>,
+    point: Option<String>,
+}
+
+impl DecimalMarks {
+    /// Raises its doubt only once.
+    fn check(&mut self, columns: &[Option<Column>], values: &[String], replaces: bool) -> Result<()> {
+        if self.comma.is_some() && self.point.is_some() {
+            return Ok(());
+        }
+        let are_digits = |text: &str| text.parse::<u64>().is_ok();
+        for (_, text) in columns.iter().zip(values).filter(|(it, _)| it.as_ref().is_some_and(Column::is_untyped)) {
+            let number = text.trim().trim_start_matches('-');
+            let Some((whole, fraction)) = number.rsplit_once([',', '.']).filter(|it| are_digits(it.1)) else {
+                continue;
+            };
+            let first = match (number.contains(','), fraction.len()) {
+                (true, 3) if are_digits(whole) => continue,
+                (true, _) if whole.split('.').all(are_digits) => &mut self.comma,
+                (false, 3) if are_digits(whole) => &mut self.point,
+                _ => continue,
+            };
+            first.get_or_insert_with(|| text.clone());
+        }
+        let Self { comma: Some(comma), point: Some(point) } = self else { return Ok(()) };
         let advice = "save it without such separators, or give --columns-have-types";
-        raise(format!("it has {comma:?}, so the point in {point:?} may separate thousands; {advice}"), replaces)?;
+        raise(format!("it has {comma:?}, so the point in {point:?} may separate thousands; {advice}"), replaces)
     }
-    Ok(())
 }
 
 /// For a valid table that may not mean what it says.
