@@ -102,6 +102,9 @@ def test_no_command_hides_its_routers_operations(cluster, db, place):
         stuck = [stack.enter_context(raw.Connection(cluster.ports[0])) for _ in range(2)]
         for connection in stuck:
             connection.send(raw.message(struct.pack("<i", len(fields) + 5) + fields + b"\0"))
+        if place == "repeats":
+            assert [connection.receive()["code"] for connection in stuck] == [40413] * 2
+            return
 
         def listed():
             return watcher.admin.command({"currentOp": 1, "op": "remove", "ns": db.stock.full_name})["inprog"]
