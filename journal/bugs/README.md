@@ -36,10 +36,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One view made a whole backup unrestorable](backups/bug-one_view_makes_backup_unrestorable.md) | 2027-01-05 | fixed |
 | [A bad CSV row had the wrong number after blank lines](backups/bug-import_reports_the_wrong_csv_row_after_blank_lines.md) | 2027-01-09 | fixed |
 | [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
+| [A broken connection emptied MongoDB's time series](backups/bug-import_drop_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
 | [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
+| [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
 | [A failed export looked whole, and replaced a collection with a part](backups/bug-failed_export_through_a_pipe_replaces_a_collection_with_part.md) | 2027-01-09 | fixed |
 | [A file with semicolons was split at its decimal commas](backups/bug-import_splits_a_semicolon_file_at_its_decimal_commas.md) | 2027-01-09 | fixed |
+| [A good export kept the mark of a failed one](backups/bug-good_export_keeps_the_mark_of_a_failed_one.md) | 2027-01-09 | fixed |
 | [A killed cut-over never resumed, and the next said that it was done](backups/bug-killed_cut_over_never_resumes_and_says_done.md) | 2027-01-09 | fixed |
 | [A lost reply failed the import of a time series](backups/bug-lost_reply_fails_the_import_of_a_time_series.md) | 2027-01-09 | fixed |
 | [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
@@ -48,14 +51,19 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
+| [An export that failed in a new directory replaced collections](backups/bug-failed_export_in_a_new_directory_replaces_collections.md) | 2027-01-09 | fixed |
 | [An import called a compressed export cut short](backups/bug-import_calls_a_compressed_export_cut_short.md) | 2027-01-09 | fixed |
 | [An import dropped a collection for a view that it could not make](backups/bug-import_drop_drops_a_collection_for_a_view_it_cannot_make.md) | 2027-01-09 | fixed |
 | [An import ignored its URI's database, and replaced the live one](backups/bug-import_ignores_the_uris_database_and_replaces_the_live_one.md) | 2027-01-09 | fixed |
 | [An import into an empty collection left out the shard key](backups/bug-import_into_an_empty_collection_drops_the_shard_key_silently.md) | 2027-01-09 | fixed |
 | [An import lost a shard key that was on a compound index](backups/bug-import_loses_the_shard_key_of_its_own_export.md) | 2027-01-09 | fixed |
+| [An import made MongoDB's time series ordinary](backups/bug-import_drop_makes_mongodbs_time_series_ordinary.md) | 2027-01-09 | fixed |
+| [An import read a point between thousands as a decimal one](backups/bug-import_reads_a_thousands_point_as_a_decimal_one.md) | 2027-01-09 | fixed |
 | [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
 | [An import replaced a collection without its unique index](backups/bug-import_drop_replaces_a_collection_without_its_unique_index.md) | 2027-01-09 | fixed |
+| [An import replaced a time series with its raw buckets](backups/bug-import_replaces_a_time_series_with_its_raw_buckets.md) | 2027-01-09 | fixed |
 | [An import said that it had replaced MongoDB's time series, and had not](backups/bug-import_drop_says_done_and_replaces_no_time_series_in_mongodb.md) | 2027-01-09 | fixed |
+| [An import split a semicolon file with no header at its commas](backups/bug-import_splits_a_headless_semicolon_file_at_its_commas.md) | 2027-01-09 | fixed |
 | [An import through a link replaced another database](backups/bug-import_through_a_link_replaces_another_database.md) | 2027-01-09 | fixed |
 | [An import through a router that poses as a replica set unsharded a collection](backups/bug-import_through_a_replica_set_router_unshards_a_collection.md) | 2027-01-09 | fixed |
 | [An import took a collection out of its zones](backups/bug-import_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
@@ -163,6 +171,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
 | [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
 | [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
+| [One collated string deposed a primary](limits/bug-one_collated_string_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
 | [Some shapes that 0.3.0 indexed are refused](limits/bug-shapes_that_the_last_release_indexed_are_refused.md) | 2027-01-09 | open |
 
@@ -196,14 +205,25 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | open |
 | [An ID that was called aborted begins again after a loss](lost-groups/bug-refused_id_begins_again_after_a_loss.md) | 2027-01-08 | partly fixed |
 | [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
+| [A backup left out a range whose move the catalog had forgotten](lost-groups/bug-backup_leaves_out_a_range_whose_move_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
+| [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
 | [A status turns from committed to aborted after a loss](lost-groups/bug-status_turns_from_committed_to_aborted_after_a_loss.md) | 2027-01-09 | fixed |
 | [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
+| [A token from a lost history skipped writes after a vouching](lost-groups/bug-token_from_lost_history_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
+| [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
+| [A vouching doubled a range that had moved](lost-groups/bug-vouching_doubles_a_range_that_had_moved.md) | 2027-01-09 | fixed |
+| [A vouching left a unique index unenforced](lost-groups/bug-vouching_leaves_a_unique_index_unenforced.md) | 2027-01-09 | fixed |
+| [A write after a vouching went into a dropped collection](lost-groups/bug-write_after_vouching_goes_into_a_dropped_collection.md) | 2027-01-09 | fixed |
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
+| [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
+| [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
+| [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
+| [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
 
 ## Operations
 
@@ -218,6 +238,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A stalled change gave a lost group's successor a stale definition](operations/bug-stalled_change_misleads_a_successor.md) | 2027-01-05 | fixed |
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
+| [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -285,7 +306,15 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Write skew got past a common counter when a collection was replaced](replication/bug-write_skew_when_a_collection_is_replaced.md) | 2027-01-05 | fixed |
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
+| [A history that was given up passes for having caught up](replication/bug-given_up_history_passes_for_caught_up.md) | 2027-01-09 | fixed |
+| [A primary that stalled in step with its heartbeat kept the lead](replication/bug-primary-stalls-in-step-with-its-heartbeat.md) | 2027-01-09 | fixed |
 | [A replaced machine and two failed disks elected as the group that they once were](replication/bug-replaced_machine_and_two_failed_disks_of_five_lose_writes.md) | 2027-01-09 | fixed |
+| [A replaced node took its place back from an empty directory](replication/bug-replaced_node_takes_its_place_back_from_an_empty_directory.md) | 2027-01-09 | fixed |
+| [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
+| [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
+| [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
+| [An old machine turned out its successor during an election](replication/bug-old_machine_turns_out_its_successor_during_an_election.md) | 2027-01-09 | fixed |
+| [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
 
 ## Retries
@@ -354,6 +383,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One `--set` flag discarded all of `WAYBILL_SET`](security/bug-set_flag_discards_the_settings_of_the_environment.md) | 2027-01-09 | fixed |
 | [Refused commands erased the audit log](security/bug-refused_indexes_overflow_and_erase_the_audit_log.md) | 2027-01-09 | fixed |
 | [The bounds of a `2d` index showed numbers to `dbAdmin`](security/bug-bounds_of_a_2d_index_show_documents_to_db_admin.md) | 2027-01-09 | fixed |
+| [The limit on work showed what a view hides](security/bug-limit_on_work_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` counted matches among what a view hides](security/bug-explain_counts_matches_among_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` with `min` and `max` showed a hidden field](security/bug-explain_with_min_and_max_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |

@@ -45,6 +45,7 @@ The problem, the options that were tried, and why one was chosen.
 
 | Page | Date | Status |
 |---|---|---|
+| [Reconciling the catalog and the groups after a vouching](reconciling-after-a-vouching.md) | 2027-01-09 | current |
 | [Routers as witnesses: `aborted` only on proof](routers-as-witnesses.md) | 2027-01-09 | current |
 
 ## Operations

@@ -32,6 +32,12 @@ Checks and hunts, and the tools that they used.
 | [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
 | [Check of the model of five](check-of-the-model-of-five.md) | 2027-01-08 | record |
 
+## Security
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of the guards, the geometry and format 31](check-of-the-fixes-to-security-and-geometry.md) | 2027-01-09 | record |
+
 ## Sharding
 
 | Page | Date | Status |
