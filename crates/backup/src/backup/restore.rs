@@ -37,6 +37,7 @@ use crate::definition::{Definition, STAGING, list_names, reopen_all_but};
 use crate::hex;
 use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 use crate::local_path::check_local;
+use crate::problems::Problems;
 use crate::progress::{Progress, positive};
 use crate::threads::share;
 
@@ -142,8 +143,11 @@ impl RestoreArgs {
             "each machine could find another latest time: with --part, give one that --list-times shows"
         );
         let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
-        fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs).context(refusal.clone())?;
-        Self { from: folded.path().into(), ..self }.restore_directory(&refusal)
+        let problems = Problems::default();
+        fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs, &problems)
+            .context(refusal.clone())?;
+        Self { from: folded.path().into(), ..self }.restore_directory(&refusal)?;
+        problems.verdict()
     }
 
     fn restore_directory(self, refusal: &str) -> Result<()> {

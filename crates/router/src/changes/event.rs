@@ -225,7 +225,8 @@ fn show_document(
 ) -> Result<RawDocumentBuf, Cause> {
     event.append(cstr!("documentKey"), trusted(record.document_key));
     if let Some(description) = record.description {
-        let is_shown = |name: &str| presentation.is_expanded || name != "disambiguatedPaths";
+        let disambiguates = presentation.is_expanded && !presentation.is_for_backup;
+        let is_shown = |name: &str| disambiguates || name != "disambiguatedPaths";
         let fields = trusted(description).iter().flatten().filter(|(name, _)| is_shown(name.as_str()));
         event.append(cstr!("updateDescription"), fields.collect::<RawDocumentBuf>());
     }

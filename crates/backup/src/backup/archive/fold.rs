@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf};
+use bson::{Document, RawBsonRef, RawDocument};
 use waybill_document::{field, key, show};
 
 use super::buckets::{each_in_order, hash_of_id, hashes_in};
@@ -17,7 +17,7 @@ use super::moment::{Moment, RestorePoint};
 use super::outcomes::write_outcomes;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
 use super::stream::{collection_of, time_of};
-use super::update::updated;
+use super::update::Version;
 use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
@@ -26,8 +26,9 @@ use crate::backup::outcomes::OUTCOMES;
 use crate::backup::restore::PUBLISHING;
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, Listing};
-use crate::definition::STAGING;
+use crate::definition::{Definition, STAGING};
 use crate::directories::create_directory;
+use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
 
@@ -35,12 +36,12 @@ use crate::threads::{Failure, share};
 const DOCUMENT: u8 = 0;
 const EVENT: u8 = 1;
 
-/// Of the collections to restore, by their ids.
-type ShardKeys<'a> = BTreeMap<u64, Option<&'a Document>>;
+/// The collections to restore, by their ids.
+type Wanted<'a> = BTreeMap<u64, &'a Definition>;
 
 /// The documents of one collection that have one `_id`. They differ in their shard keys.
 #[derive(Default)]
-struct Twins(Vec<RawDocumentBuf>);
+struct Twins(Vec<Version>);
 
 /// `choices` are as for `--collection`. With none, it has every collection. It has only this share of their documents.
 pub(in crate::backup) fn fold(
@@ -50,18 +51,19 @@ pub(in crate::backup) fn fold(
     own: Share,
     out: &Path,
     jobs: u16,
+    problems: &Problems,
 ) -> Result<()> {
     let point = moment.locate(archive, jobs)?;
     let Listing { collections, users_and_roles } = listing_at(archive, &point)?;
     let chosen = choose(collections, choices)?;
-    let keys: ShardKeys =
-        chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, it.definition.shard_key.as_ref()))).collect();
-    let partitions = read_archive(archive, &point, &keys, own, jobs)?;
+    let wanted: Wanted = chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, &it.definition))).collect();
+    let partitions = read_archive(archive, &point, &wanted, own, jobs)?;
 
     create_directory(&out.join(DATA), 0o700)?;
     let (places, progress) = (Vec::from_iter(0..partitions.len()), Progress::new(0, None));
-    let fold_one =
-        |_: &mut (), &place: &usize, _: &Failure| fold_partition(&partitions[place], place, &keys, out, &progress);
+    let fold_one = |_: &mut (), &place: &usize, _: &Failure| {
+        fold_partition(&partitions[place], place, &wanted, out, &progress, problems)
+    };
     let folded = progress.show_during("Applying changes", || share(&places, jobs, |_| Ok(()), fold_one))?;
     let (mut sums, mut files) = (Sums(BTreeMap::new()), BTreeMap::<_, Vec<_>>::new());
     for (id, (file, sum)) in folded.into_iter().flatten() {
@@ -101,12 +103,12 @@ fn choose(mut collections: Vec<Listed>, choices: &[String]) -> Result<Vec<Listed
 fn read_archive(
     archive: &Archive,
     point: &RestorePoint,
-    keys: &ShardKeys,
+    wanted: &Wanted,
     own: Share,
     jobs: u16,
 ) -> Result<Vec<Partition>> {
     let mut documents = archive.base(point.segments[0].number)?;
-    documents.retain(|(id, chunk)| keys.contains_key(id) && own.has_any_of(hashes_in(chunk)));
+    documents.retain(|(id, chunk)| wanted.contains_key(id) && own.has_any_of(hashes_in(chunk)));
     let events = point.segments[1..].iter().flat_map(|segment| &segment.events);
     let events = Vec::from_iter(events.filter(|chunk| own.has_any_of(hashes_in(chunk))));
     let bytes = documents.iter().map(|(_, chunk)| chunk).chain(events.iter().copied()).map(|chunk| chunk.bytes).sum();
@@ -126,7 +128,7 @@ fn read_archive(
         each_in_order(archive, &events, jobs, |event| {
             progress.add_all(&[event]);
             match (collection_of(event), event.get_document("documentKey")) {
-                (Some(id), Ok(key)) if keys.contains_key(&id) && time_of(event)? <= point.time => {
+                (Some(id), Ok(key)) if wanted.contains_key(&id) && time_of(event)? <= point.time => {
                     add(key, Label { kind: EVENT, number: id }, event)
                 }
                 _ => Ok(()),
@@ -140,9 +142,10 @@ fn read_archive(
 fn fold_partition(
     partition: &Partition,
     place: usize,
-    keys: &ShardKeys,
+    wanted: &Wanted,
     out: &Path,
     progress: &Progress,
+    problems: &Problems,
 ) -> Result<Vec<(u64, (DataFile, String))>> {
     let mut files = Vec::new();
     partition.each_piece(&mut |piece| {
@@ -155,7 +158,7 @@ fn fold_partition(
                 return Ok(());
             }
             twins
-                .apply(record, key, keys[&number])
+                .apply(record, key, wanted[&number].shard_key.as_ref())
                 .with_context(|| format!("a change to {} does not fit", show(key.into())))
         })?;
         for (id, documents) in collections {
@@ -163,6 +166,14 @@ fn fold_partition(
             for twins in documents.values().map(Twins::sorted) {
                 file.extend(&twins)?;
                 progress.add_all(&twins);
+            }
+            for doubtful in documents.values().flat_map(|twins| &twins.0).filter(|it| it.is_in_doubt) {
+                let shown = show(field(&doubtful.document, "_id").context("a document has no _id")?);
+                problems.report(
+                    format_args!("{}, _id {shown}", wanted[&id].namespace()),
+                    "a name repeats in it, and an earlier release did not record which of those fields was changed. It is \
+                     restored without that change",
+                );
             }
             files.push((id, file.finish()?));
         }
@@ -174,19 +185,17 @@ fn fold_partition(
 impl Twins {
     fn add(&mut self, document: &RawDocument) {
         self.0.reserve_exact(1);
-        self.0.push(document.to_owned());
+        self.0.push(Version::of(document));
     }
 
     fn apply(&mut self, event: &RawDocument, key: &RawDocument, shard_key: Option<&Document>) -> Result<()> {
         // A change from before the collection was sharded lacks the shard key, but there were no twins then.
         let is_meant =
-            |it: &RawDocumentBuf| self.0.len() == 1 || shard_key.is_some_and(|paths| has_key(it, key, paths));
+            |it: &Version| self.0.len() == 1 || shard_key.is_some_and(|paths| has_key(&it.document, key, paths));
         match (event.get_str("operationType")?, self.0.iter().position(is_meant)) {
             ("insert", _) => self.add(event.get_document("fullDocument")?),
-            ("replace", Some(place)) => self.0[place] = event.get_document("fullDocument")?.to_owned(),
-            ("update", Some(place)) => {
-                self.0[place] = updated(&self.0[place], event.get_document("updateDescription")?)?
-            }
+            ("replace", Some(place)) => self.0[place] = Version::of(event.get_document("fullDocument")?),
+            ("update", Some(place)) => self.0[place].update(event.get_document("updateDescription")?)?,
             ("delete", Some(place)) => _ = self.0.swap_remove(place),
             (kind, _) => bail!("there is no such document to {kind}"),
         }
@@ -195,7 +204,7 @@ impl Twins {
 
     /// Threads read a base's chunks in any order.
     fn sorted(&self) -> Vec<&RawDocument> {
-        let mut documents = Vec::from_iter(self.0.iter().map(|it| &**it));
+        let mut documents = Vec::from_iter(self.0.iter().map(|it| &*it.document));
         documents.sort_by_key(|it| it.as_bytes());
         documents
     }

@@ -80,11 +80,13 @@ impl Output {
         Ok(Some(result))
     }
 
-    /// The event itself, if it fits. Fields are never divided.
+    /// The event itself, if it fits. Fields are never divided. A backup's reader takes larger fragments than a driver does, as
+    /// it must: a token spells out its document's `_id`, which may be long.
     pub(super) fn split(
         &self,
         token: ResumeToken,
         event: RawDocumentBuf,
+        is_for_backup: bool,
     ) -> Result<Vec<(ResumeToken, RawDocumentBuf)>, Cause> {
         let bytes = event.as_bytes().len();
         if bytes <= DOCUMENT_BYTES_MAX {
@@ -110,7 +112,8 @@ impl Output {
             let mut fragment = rawdoc! { "_id": token.to_document() };
             fragment.append(cstr!("splitEvent"), rawdoc! { "fragment": i32::from(number), "of": bodies.len() as i32 });
             body.iter().flatten().for_each(|(name, value)| fragment.append(name, value));
-            fragments.extend((fragment.as_bytes().len() <= FRAGMENT_BYTES_MAX).then_some((token, fragment)));
+            let fits = is_for_backup || fragment.as_bytes().len() <= FRAGMENT_BYTES_MAX;
+            fragments.extend(fits.then_some((token, fragment)));
         }
         if fragments.len() == bodies.len() { Ok(fragments) } else { too_large(", even in fragments") }
     }

@@ -152,7 +152,7 @@ impl ChangeStream {
     }
 
     fn send(&mut self, token: ResumeToken, result: RawDocumentBuf) -> Result<(), Cause> {
-        let fragments = self.output.split(token, result)?;
+        let fragments = self.output.split(token, result, self.presentation.is_for_backup)?;
         self.ready.extend(fragments.into_iter().filter(|(token, _)| *token > self.token));
         Ok(())
     }

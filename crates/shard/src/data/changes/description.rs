@@ -1,13 +1,14 @@
 //! MongoDB's `updateDescription`, found by comparing a document with what it became.
 //!
 //! Invariant: removing, truncating and then setting what it says, in its order, gives the new document byte for byte. Where
-//! paths cannot say that, as when fields have changed places, the value around them is given whole.
+//! paths cannot say that, as when fields have changed places or share a name, the value around them is given whole.
+//! It is never larger than a document may be, since no stream could divide it.
 
 use bson::raw::{CString, RawElement};
 use bson::spec::ElementType;
 use bson::{RawArrayBuf, RawBson, RawDocumentBuf, cstr, rawdoc};
 use smallvec::SmallVec;
-use waybill_document::trusted;
+use waybill_document::{DOCUMENT_BYTES_MAX, trusted};
 
 /// A description may outgrow its document by this much. Long names above many small changes would otherwise multiply.
 const GROWTH_BYTES_MAX: usize = 4096;
@@ -23,7 +24,7 @@ pub(super) fn describe(old: &[u8], new: &[u8]) -> Option<RawDocumentBuf> {
     if !disambiguated.is_empty() {
         description.append(cstr!("disambiguatedPaths"), disambiguated);
     }
-    Some(description)
+    (description.as_bytes().len() <= DOCUMENT_BYTES_MAX).then_some(description)
 }
 
 #[derive(Default)]
@@ -53,6 +54,18 @@ fn fields(document: &[u8]) -> impl Iterator<Item = Field<'_>> {
     })
 }
 
+/// Whether one of these names, which are sorted, belongs to several of its fields.
+fn repeats_any(document: &[u8], names: &[&str]) -> bool {
+    let mut is_seen = SmallVec::<[_; 8]>::from_elem(false, names.len());
+    let mut places = fields(document).filter_map(|field| names.binary_search(&field.name).ok());
+    places.any(|place| std::mem::replace(&mut is_seen[place], true))
+}
+
+/// BSON lets an array's items have any names.
+fn is_misnumbered(array: &[u8]) -> bool {
+    fields(array).enumerate().any(|(place, item)| item.name.parse() != Ok(place))
+}
+
 impl Field<'_> {
     fn is_same(&self, other: &Self) -> bool {
         self.element.element_type() == other.element.element_type() && self.bytes == other.bytes
@@ -66,10 +79,10 @@ impl Field<'_> {
 impl<'a> Description<'a> {
     /// False, with nothing noted, if the new value must be given whole. Nothing once there is no room.
     fn compare(&mut self, old: &'a [u8], new: &'a [u8], is_array: bool) -> Option<bool> {
-        let mut new = fields(new).peekable();
+        let mut rest = fields(new).peekable();
         let (mut kept, mut gone, mut changed) = (0, Vec::new(), SmallVec::<[_; 4]>::new());
         for field in fields(old) {
-            match new.next_if(|next| next.name == field.name) {
+            match rest.next_if(|next| next.name == field.name) {
                 Some(next) => {
                     kept += 1;
                     changed.extend((!field.is_same(&next)).then_some((Some(field), next)));
@@ -80,7 +93,7 @@ impl<'a> Description<'a> {
                 return Some(false);
             }
         }
-        changed.extend(new.take(PATHS_MAX + 1).map(|added| (None, added)));
+        changed.extend(rest.take(PATHS_MAX + 1).map(|added| (None, added)));
         gone.sort_unstable_by_key(|field| field.name);
         let has_moved = |field: &Field| gone.binary_search_by_key(&field.name, |it| it.name).is_ok();
         let has_paths =
@@ -88,6 +101,12 @@ impl<'a> Description<'a> {
         // MongoDB too gives the whole array for the first `$push`, and for a `$pull`.
         let is_rebuilt = is_array && (kept == 0 || !gone.is_empty() && !changed.is_empty());
         if !has_paths || is_rebuilt || changed.len() > PATHS_MAX {
+            return Some(false);
+        }
+        let named = gone.iter().chain(changed.iter().map(|(_, field)| field));
+        let mut names: SmallVec<[_; 8]> = named.map(|field| field.name).collect();
+        names.sort_unstable();
+        if [old, new].into_iter().any(|it| if is_array { is_misnumbered(it) } else { repeats_any(it, &names) }) {
             return Some(false);
         }
         if is_array && !gone.is_empty() {
@@ -132,6 +151,6 @@ impl<'a> Description<'a> {
             };
             self.disambiguated.append(&path, self.path.iter().map(part).collect::<RawArrayBuf>());
         }
-        Some(path)
+        (self.disambiguated.as_bytes().len() <= DOCUMENT_BYTES_MAX).then_some(path)
     }
 }
