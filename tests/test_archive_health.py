@@ -1,9 +1,16 @@
 """An archive takes every lawful write, and its archiver claims only what a restore would open."""
 
+import re
+import time
+import urllib.request
+
 import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
-from test_archive import archived, clusters, everything, following, restore, source, target  # noqa: F401
+from harness import eventually, ids
+from test_archive import archived, clusters, everything, following, next_second, now, restore, source, target  # noqa: F401
+from test_tools_lose_nothing import STAGING, stop_while_publishing
+from tools import wait_for, waybill
 
 pytestmark = pytest.mark.waybill_only
 
@@ -50,3 +57,76 @@ def test_a_largest_document_with_a_long_id_is_archived_without_a_gap(source, tar
         client.shop.scans.insert_one({"_id": "x" * 60_000, "scan": b"x" * ((16 << 20) - 60_100)})
         restore(new.uri, tmp_path, archived(client, tmp_path))
     assert everything(restored) == everything(client)
+
+
+def has_new_base(archive):
+    return any(int(base.name) for base in archive.glob("bases/*") if base.name.isdigit())
+
+
+def test_a_refusal_that_lasts_is_a_gap_and_not_the_end(source, target, tmp_path):
+    (old, client), (new, restored) = source, target
+    with old.router(0) as router, following(f"mongodb://127.0.0.1:{old.ports[0]}/", tmp_path) as archiver:
+        router.admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data={"failCommands": ["aggregate"], "errorCode": 8})
+        try:
+            client.shop.things.insert_one({"_id": 1})
+            eventually(lambda: has_new_base(tmp_path), "there is another base")
+        finally:
+            router.admin.command("configureFailPoint", "failCommand", mode="off")
+        wait_for(archiver, "GAP")
+        wait_for(archiver, "Following")
+    restore(new.uri, tmp_path, "latest")
+    assert everything(restored) == everything(client)
+
+
+@pytest.mark.parametrize("lost", [".", "archive.json", "bases", "data", "segments"])
+def test_an_archiver_makes_up_for_what_its_store_loses(source, target, tmp_path, lost):
+    (old, client), (new, restored), archive = source, target, tmp_path / "archive"
+    client.shop.things.insert_one({"_id": 1})
+    with following(old.uri, archive) as archiver:
+        (archive / lost).rename(tmp_path / "lost")
+        archive.mkdir(exist_ok=True)
+        client.shop.things.insert_one({"_id": 2})
+        eventually((archive / "archive.json").exists, "the header is there")
+        if lost != "archive.json":
+            eventually(lambda: has_new_base(archive), "there is another base")
+            wait_for(archiver, "GAP")
+            wait_for(archiver, "Following")
+        restore(new.uri, archive, archived(client, archive))
+    assert everything(restored) == everything(client)
+
+
+def claimed(cluster):
+    with urllib.request.urlopen(cluster.process("router-0")["http"] + "/metrics") as page:
+        found = re.search(r"^waybill_archived_timestamp_seconds (\S+)", page.read().decode(), re.MULTILINE)
+    return float(found[1]) if found else 0
+
+
+def test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is(source, target, tmp_path):
+    (old, client), (new, restored), archive = source, target, tmp_path / "archive"
+    for name in "ab":
+        client.shop[name].insert_one({"_id": name})
+    waybill("backup", "--uri", old.uri, "--out", tmp_path / "backup")
+    client.drop_database("shop")
+    with following(old.uri, archive) as archiver:
+        stop_while_publishing(old, "restore", "--from", tmp_path / "backup")
+        closed_by = time.time()
+        for _ in range(3):
+            next_second()
+            moment = archived(client, archive)
+        assert claimed(old) <= closed_by
+        wait_for(archiver, "cannot be restored whole")
+        assert "only with --collection" in waybill("restore", "--from", archive, "--list-times")
+        for choice in [], ["--collection", "shop.b"], ["--collection", "shop.*"]:
+            assert "had closed shop.b" in restore(new.uri, archive, moment, *choice, succeeds=False)
+        restore(new.uri, archive, moment, "--collection", "shop.a")
+
+        client.shop.b.drop()
+        eventually(lambda: claimed(old) > closed_by, "the archiver claims again")
+        restore(new.uri, archive, archived(client, archive), "--drop")
+    assert list(everything(restored)) == ["shop.a"] and STAGING in client.list_database_names()
+
+
+def test_a_backup_does_not_take_a_placeholder_for_an_empty_collection(source, tmp_path):
+    cluster, client = source
+    client.shop.command("create", "closed", restoring="adding")
+    assert "had closed shop.closed" in waybill("backup", "--uri", cluster.uri, "--out", tmp_path, succeeds=False)

@@ -455,7 +455,7 @@ impl Patience {
     }
 }
 
-fn may_pass(code: Option<i32>) -> bool {
+pub(crate) fn may_pass(code: Option<i32>) -> bool {
     code.is_none_or(|code| PASSING.contains(&code) || code == Code::PermitRevoked.0)
 }
 

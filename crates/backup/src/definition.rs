@@ -246,6 +246,10 @@ impl Definition {
         }
     }
 
+    pub(crate) fn is_closed(&self) -> bool {
+        field(&self.options, RESTORING_OPTION).is_some()
+    }
+
     pub(crate) fn is_placeholder(&self) -> bool {
         self.options.get_str(RESTORING_OPTION).is_ok_and(|stage| stage == "adding")
     }

@@ -90,7 +90,7 @@ pub struct RestoreArgs {
     mib_per_s: Option<f64>,
 }
 
-pub(super) const PUBLISHING: &str = "publishing";
+const PUBLISHING: &str = "publishing";
 const LOADING: &str = "loading.";
 /// One command reads this much sooner than a client for each group can connect.
 const SMALL_PART_BYTES: u64 = 8 << 20;

@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use parking_lot::Mutex;
 use waybill_client::Deployment;
@@ -18,6 +18,8 @@ use crate::threads::{Failure, share};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const LISTING_ATTEMPTS: u32 = 3;
+pub(super) const HOW_TO_OPEN: &str =
+    "finish the restore, or drop each closed name or run collMod on it with restoring: \"off\"";
 
 /// What the catalog held.
 pub(super) struct Listing {
@@ -106,6 +108,15 @@ impl Listed {
         each_page(client, &self.definition.database, &command, visit)
             .with_context(|| format!("cannot copy {} from {group}", self.definition.namespace()))
     }
+}
+
+/// Fails if a restore had closed any of their names. No client could see them so: a placeholder is no collection, and the others
+/// may be older than those that the restore had put in place.
+pub(super) fn check_open<'a>(collections: impl IntoIterator<Item = &'a Listed>) -> Result<()> {
+    let closed = collections.into_iter().map(|it| &it.definition).filter(|it| it.is_closed());
+    let names = Vec::from_iter(closed.map(Definition::namespace));
+    ensure!(names.is_empty(), "an unfinished restore had closed {}", names.join(", "));
+    Ok(())
 }
 
 /// Passes on each page of what has committed or, with a time, of all that may have by then.

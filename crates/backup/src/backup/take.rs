@@ -16,7 +16,7 @@ use super::manifest::{Collection, MANIFEST, Manifest};
 use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
-use super::snapshot::{Listed, Listing, holding, list_outcomes, pick_time, read_balancer};
+use super::snapshot::{HOW_TO_OPEN, Listed, Listing, check_open, holding, list_outcomes, pick_time, read_balancer};
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING};
@@ -100,6 +100,7 @@ impl BackupArgs {
                     Listing::read(Listing::fetch(&mut client, time, false)?)?;
                 let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);
                 ensure!(!is_restoring, "this cluster has an unfinished restore; finish it, or drop {STAGING}");
+                check_open(&collections).context(HOW_TO_OPEN)?;
                 let balancer = read_balancer(&mut client)?;
                 create_directory(&self.out.join(DATA), 0o700)?;
                 Ok((self.copy(deployment, time, &collections)?, time, date, users_and_roles, balancer))

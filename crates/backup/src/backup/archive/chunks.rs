@@ -17,7 +17,7 @@ pub(super) const CHUNK_BYTES: usize = 16 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Chunk {
-    name: String,
+    pub(super) name: String,
     /// This and the sum are from before compression.
     pub(super) bytes: u64,
     sha256: String,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bson::{Document, RawBsonRef, RawDocument};
 use waybill_document::{field, key, show};
 
@@ -23,9 +23,8 @@ use crate::backup::file_writer::{DATA, FileWriter};
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
-use crate::backup::restore::PUBLISHING;
 use crate::backup::share::Share;
-use crate::backup::snapshot::{Listed, Listing};
+use crate::backup::snapshot::{Listed, Listing, check_open};
 use crate::definition::{Definition, STAGING};
 use crate::directories::create_directory;
 use crate::problems::Problems;
@@ -88,15 +87,14 @@ pub(in crate::backup) fn fold(
 
 /// Leaves out what a `$out` or a restore had half written.
 fn choose(mut collections: Vec<Listed>, choices: &[String]) -> Result<Vec<Listed>> {
-    let is_marker = |it: &Listed| it.definition.database == STAGING && it.definition.name.starts_with(PUBLISHING);
-    ensure!(
-        !choices.is_empty() || !collections.iter().any(is_marker),
-        "at that time another restore was putting its collections in place; give another time, or --collection"
-    );
     collections.retain(|Listed { definition, is_temporary, .. }| {
         let is_chosen = choices.iter().any(|choice| chooses(choice, &definition.database, &definition.name));
         !is_temporary && definition.database != STAGING && (is_chosen || choices.is_empty())
     });
+    // What a closed collection still held can be had by its own name.
+    let is_rescued = |it: &Definition| !it.is_placeholder() && choices.contains(&it.namespace());
+    check_open(collections.iter().filter(|it| !is_rescued(&it.definition)))
+        .context("give a time that --list-times offers, or choose other collections with --collection")?;
     Ok(collections)
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant: the cluster is told to let go of changes only once a segment has them. All that the archiver needs to carry on is
 //! in the archive, so after any failure it forgets what it was doing, and starts from the last segment there.
+//!
+//! It *claims* a time, in its output and to the routers, only if it knows of nothing that would make a whole restore refuse it.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,11 +16,12 @@ use waybill_client::Deployment;
 
 use super::base::{BaseCopy, Pace};
 use super::chunks::{Chunk, ChunkWriter};
-use super::layout::{Archive, Segment, show_second};
+use super::layout::{Archive, Segment, Spoiled, show_second};
 use super::outcomes::ListedOutcomes;
-use super::stream::ChangeCopier;
+use super::patrol::Patrol;
+use super::stream::{ChangeCopier, Impassable};
 use crate::backup::share::Share;
-use crate::backup::snapshot::{Listing, cluster_id, holding, pick_time, read_balancer};
+use crate::backup::snapshot::{HOW_TO_OPEN, Listing, check_open, cluster_id, holding, pick_time, read_balancer};
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, history_of_token};
 use crate::definition::UNAUTHORIZED;
 use crate::progress::positive;
@@ -59,6 +62,8 @@ const CERTAIN_LISTING_SHARE: u32 = 10;
 #[error("{0}")]
 struct Fatal(&'static str);
 
+const RIVAL: Fatal = Fatal("another archiver is writing to this archive");
+
 struct Archiver<'a> {
     args: &'a FollowArgs,
     pace: Pace,
@@ -72,6 +77,9 @@ struct Archiver<'a> {
     base_under_way: Option<JoinHandle<Result<Segment>>>,
     /// When the last base failed, and how long to wait.
     base_failure: Option<(Instant, Duration)>,
+    /// Above every segment that it has seen. A base under way may yet be listed under one that the store has lost.
+    unused_from: u64,
+    patrol: Patrol,
 }
 
 /// What the next segment follows on from.
@@ -86,6 +94,8 @@ struct Position {
     possible: ListedOutcomes,
     certain: ListedOutcomes,
     certain_due: Option<Instant>,
+    /// A restore had closed some names, at the previous segment's time.
+    is_closed: bool,
 }
 
 impl FollowArgs {
@@ -99,7 +109,6 @@ impl FollowArgs {
         if !self.part.is_first() {
             self.help_with_bases(&deployment, &archive, pace);
         }
-        let based = archive.base_numbers()?.pop().map(|number| archive.segment(number)).transpose()?;
         eprintln!("Archiving to {}, as the consumer {}", place.display(), archive.consumer());
         let writer = Uuid::new().to_string();
         Archiver {
@@ -110,9 +119,11 @@ impl FollowArgs {
             client,
             archive,
             writer,
-            based,
+            based: None,
             base_under_way: None,
             base_failure: None,
+            unused_from: 0,
+            patrol: Patrol::default(),
         }
         .run()
     }
@@ -163,16 +174,21 @@ impl Archiver<'_> {
     }
 
     fn find_position(&mut self) -> Result<Position> {
-        let Some(number) = self.archive.last_number()? else { return Ok(Position::default()) };
-        Ok(Position { number: number + 1, previous: Some(self.archive.segment(number)?), ..Position::default() })
+        let (archive, last) = (&self.archive, self.archive.last_number()?.max(self.unused_from.checked_sub(1)));
+        self.based = archive.base_numbers()?.pop().map(|number| archive.find_segment(number)).transpose()?.flatten();
+        let Some(last) = last.max(archive.last_begun()?) else { return Ok(Position::default()) };
+        self.unused_from = last + 1;
+        match archive.segment(last) {
+            Err(error) if error.is::<Spoiled>() => Ok(Position::after_gap(last + 1, &error)),
+            previous => Ok(Position { number: last + 1, previous: Some(previous?), ..Position::default() }),
+        }
     }
 
-    /// Adds a segment. Also gives the wall clock's time up to which that can be restored, unless it has no base yet.
+    /// Adds a segment. Also gives the wall clock's time that it has claimed, if any.
     fn advance(&mut self, mut position: Position) -> Result<(Position, Option<i64>)> {
         let segment = match self.add_segment(&mut position) {
-            Err(error) if code_of(&error) == Some(HISTORY_LOST) => {
-                eprintln!("warning: the archive has a GAP, from its last segment until a new base: {error:#}");
-                position = Position { number: position.number, ..Position::default() };
+            Err(error) if code_of(&error) == Some(HISTORY_LOST) || error.is::<Impassable>() => {
+                position = Position::after_gap(position.number, &error);
                 self.add_segment(&mut position)?
             }
             segment => segment?,
@@ -180,12 +196,19 @@ impl Archiver<'_> {
         self.client
             .run(ADMIN, &rawdoc! {"holdChanges": self.archive.consumer(), "startAtOperationTime": segment.time})?;
         self.collect_base();
-        let has_base = self.based.as_ref().is_some_and(|based| based.number >= segment.unbroken_from);
-        if has_base {
-            let note = rawdoc! {"noteBackup": DateTime::from_millis(segment.before_unix_ms), "continuous": true};
-            self.client.run(ADMIN, &note)?;
+        let Some(based) = self.based.as_ref().filter(|based| based.number >= segment.unbroken_from) else {
+            return Ok((position, None));
+        };
+        match self.patrol.take_turn(&self.archive, based.number, segment.number) {
+            Err(error) if error.is::<Spoiled>() => return Ok((Position::after_gap(position.number, &error), None)),
+            turn => turn?,
         }
-        Ok((position, has_base.then_some(segment.before_unix_ms)))
+        if position.is_closed {
+            return Ok((position, None));
+        }
+        let note = rawdoc! {"noteBackup": DateTime::from_millis(segment.before_unix_ms), "continuous": true};
+        self.client.run(ADMIN, &note)?;
+        Ok((position, Some(segment.before_unix_ms)))
     }
 
     fn add_segment(&mut self, position: &mut Position) -> Result<Segment> {
@@ -201,16 +224,20 @@ impl Archiver<'_> {
             position.history = Some(history).filter(|history| *history != archive.first_history());
         }
         let segment = self.gather(position)?;
+        ensure!(
+            archive.keep_header()?,
+            Fatal("archive.json is damaged, or another archive has taken this one's place")
+        );
         // An archiver that was paused for days could otherwise take a number that another has used and pruned.
-        number.checked_sub(1).map(|previous| archive.segment(previous)).transpose()?;
+        match &position.previous {
+            Some(previous) => _ = archive.segment(previous.number)?,
+            None => ensure!(archive.last_number()? <= Some(number), RIVAL),
+        }
         if !archive.add_segment(&segment)? {
-            ensure!(
-                archive.segment(number)?.writer == self.writer,
-                Fatal("another archiver is writing to this archive")
-            );
+            ensure!(archive.segment(number)?.writer == self.writer, RIVAL);
             bail!("an upload that had failed has arrived after all");
         }
-        (position.number, position.previous) = (number + 1, Some(segment.clone()));
+        (position.number, position.previous, self.unused_from) = (number + 1, Some(segment.clone()), number + 1);
         if is_base_due {
             archive.begin_base(number)?;
             self.start_base(number);
@@ -240,6 +267,7 @@ impl Archiver<'_> {
             let catalog = match position.catalog.take().filter(|(earlier, _)| *earlier == entries) {
                 Some((_, chunks)) => chunks,
                 None => {
+                    position.note_closed_names(&Listing::read(entries.clone())?);
                     let mut chunks = ChunkWriter::new(archive, number);
                     entries.iter().try_for_each(|entry| chunks.extend(&[entry]))?;
                     chunks.finish()?
@@ -248,6 +276,13 @@ impl Archiver<'_> {
             position.catalog = Some((entries, catalog.clone()));
             let balancer = read_balancer(client)?;
             let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it, time));
+            let events = events.transpose()?.unwrap_or_default();
+            if events.has_closing && !position.is_closed {
+                eprintln!("warning: a restore has just closed some names, so no whole restore can go to those moments");
+            }
+            if events.has_closing || position.is_closed {
+                archive.mark_closed(number)?;
+            }
             Ok(Segment {
                 number,
                 unbroken_from: position.previous.as_ref().map_or(number, |it| it.unbroken_from),
@@ -256,7 +291,7 @@ impl Archiver<'_> {
                 time,
                 before_unix_ms: own.min(clusters) - picking.as_millis() as i64 - 1,
                 after_unix_ms: own.max(clusters),
-                events: events.transpose()?.unwrap_or_default(),
+                events: events.chunks,
                 catalog,
                 possible,
                 certain,
@@ -301,6 +336,22 @@ impl Archiver<'_> {
                 self.base_failure = Some((Instant::now(), pause));
             }
         }
+    }
+}
+
+impl Position {
+    /// The segment of this number follows on from nothing, and gets a base.
+    fn after_gap(number: u64, cause: &anyhow::Error) -> Self {
+        eprintln!("warning: the archive has a GAP, which lasts until a new base: {cause:#}");
+        Self { number, ..Self::default() }
+    }
+
+    fn note_closed_names(&mut self, listing: &Listing) {
+        let refusal = check_open(&listing.collections).context(HOW_TO_OPEN).err();
+        if let Some(refusal) = refusal.as_ref().filter(|_| !self.is_closed) {
+            eprintln!("warning: the archive's latest times cannot be restored whole: {refusal:#}");
+        }
+        self.is_closed = refusal.is_some();
     }
 }
 

@@ -22,6 +22,7 @@ const BASES: &str = "bases";
 const BEGUN: &str = "begun";
 const PARTS: &str = "parts";
 const DATA: &str = "data";
+const CLOSED: &str = "closed";
 
 pub(in crate::backup) struct Archive {
     store: Store,
@@ -29,7 +30,7 @@ pub(in crate::backup) struct Archive {
     cipher: Option<Cipher>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Header {
     format: u32,
     id: String,
@@ -68,6 +69,15 @@ pub(super) struct Segment {
 
 /// Each chunk of documents, with its collection's id.
 pub(super) type Base = Vec<(u64, Chunk)>;
+
+/// An object that no later try would read.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Spoiled {
+    #[error("{0} is missing")]
+    Missing(String),
+    #[error("{0} is damaged")]
+    Damaged(String),
+}
 
 impl Archive {
     pub(in crate::backup) fn is_in(directory: &Path) -> bool {
@@ -120,6 +130,24 @@ impl Archive {
         Ok(())
     }
 
+    /// Writes the header again if it has gone. False if another archive's is in its place.
+    pub(super) fn keep_header(&self) -> Result<bool> {
+        let Some(text) = self.store.get(HEADER)? else {
+            eprintln!("warning: {HEADER} has gone from the store, and is written again");
+            return self.store.create(HEADER, &serde_json::to_vec_pretty(&self.header)?);
+        };
+        Ok(serde_json::from_slice(&text).is_ok_and(|found: Header| found == self.header))
+    }
+
+    pub(super) fn check_has(&self, name: &str) -> Result<()> {
+        ensure!(self.store.has(name)?, Spoiled::Missing(name.to_owned()));
+        Ok(())
+    }
+
+    pub(super) fn check_has_base(&self, number: u64) -> Result<()> {
+        [BASES, SEGMENTS].into_iter().try_for_each(|folder| self.check_has(&name_in(folder, number)))
+    }
+
     pub(super) fn cluster(&self) -> &str {
         &self.header.cluster
     }
@@ -150,8 +178,8 @@ impl Archive {
     }
 
     pub(super) fn read(&self, name: &str) -> Result<Vec<u8>> {
-        let damaged = || format!("{name} is damaged");
-        let mut bytes = self.store.get(name)?.with_context(|| format!("{name} is missing"))?;
+        let damaged = || Spoiled::Damaged(name.to_owned());
+        let mut bytes = self.store.get(name)?.ok_or_else(|| Spoiled::Missing(name.to_owned()))?;
         if let Some(cipher) = &self.cipher {
             bytes = cipher.decrypt(&self.full_name(name), bytes).with_context(damaged)?;
         }
@@ -163,13 +191,21 @@ impl Archive {
     }
 
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        serde_json::from_slice(&self.read(name)?).with_context(|| format!("{name} is damaged"))
+        serde_json::from_slice(&self.read(name)?).with_context(|| Spoiled::Damaged(name.to_owned()))
     }
 
     pub(super) fn segment(&self, number: u64) -> Result<Segment> {
         let segment: Segment = self.read_json(&name_in(SEGMENTS, number))?;
         ensure!(segment.number == number, "segment {} is in the place of {number}", segment.number);
         Ok(segment)
+    }
+
+    /// Nothing if it is missing or damaged.
+    pub(super) fn find_segment(&self, number: u64) -> Result<Option<Segment>> {
+        match self.segment(number) {
+            Err(error) if error.is::<Spoiled>() => Ok(None),
+            segment => segment.map(Some),
+        }
     }
 
     pub(super) fn base(&self, number: u64) -> Result<Base> {
@@ -181,13 +217,22 @@ impl Archive {
         self.create(&name_in(SEGMENTS, segment.number), &serde_json::to_vec(segment)?)
     }
 
+    /// A restore had closed some name at this segment's time, or since the previous one's.
+    pub(super) fn mark_closed(&self, number: u64) -> Result<()> {
+        self.create(&name_in(CLOSED, number), &[]).map(drop)
+    }
+
     pub(super) fn begin_base(&self, number: u64) -> Result<()> {
         self.create(&name_in(BEGUN, number), &[]).map(drop)
     }
 
+    pub(super) fn last_begun(&self) -> Result<Option<u64>> {
+        Ok(self.numbers_in(BEGUN)?.pop())
+    }
+
     /// The latest that was begun, unless it is complete.
     pub(super) fn unfinished_base(&self) -> Result<Option<u64>> {
-        let (begun, complete) = (self.numbers_in(BEGUN)?.pop(), self.base_numbers()?.pop());
+        let (begun, complete) = (self.last_begun()?, self.base_numbers()?.pop());
         Ok(begun.filter(|_| begun > complete))
     }
 
@@ -229,8 +274,9 @@ impl Archive {
         let (bases, last) = (self.base_numbers()?, self.last_number()?.unwrap_or(0));
         let mut stretches = Vec::<(Segment, Segment)>::new();
         for base in bases {
-            if stretches.last().is_none_or(|(_, end)| end.number < base) {
-                let first = self.segment(base)?;
+            if stretches.last().is_none_or(|(_, end)| end.number < base)
+                && let Some(first) = self.find_segment(base)?
+            {
                 let end = self.last_where(&first, last, |it| it.unbroken_from <= base)?;
                 stretches.push((first, end));
             }
@@ -242,9 +288,10 @@ impl Archive {
     fn last_where(&self, first: &Segment, mut last: u64, holds: impl Fn(&Segment) -> bool) -> Result<Segment> {
         let mut found = first.clone();
         while found.number < last {
-            match self.segment((found.number + last).div_ceil(2))? {
-                middle if holds(&middle) => found = middle,
-                middle => last = middle.number - 1,
+            let middle = (found.number + last).div_ceil(2);
+            match self.find_segment(middle)?.filter(&holds) {
+                Some(segment) => found = segment,
+                None => last = middle - 1,
             }
         }
         Ok(found)
@@ -253,11 +300,21 @@ impl Archive {
     pub(in crate::backup) fn describe_times(&self) -> Result<String> {
         let stretches = self.stretches()?;
         ensure!(!stretches.is_empty(), "the archive can restore nothing until its first base is complete");
-        let mut text = "The archive can restore any time".to_owned();
+        let (mut text, closed) = ("The archive can restore any time".to_owned(), self.numbers_in(CLOSED)?);
         for (first, last) in stretches {
             let (from, to) = (show_second(first.after_unix_ms + 1000), show_second(last.before_unix_ms));
             let [start, end] = [first.time, last.time].map(|it| format!("{},{}", it.time, it.increment));
             write!(text, "\n  from {from} to {to} (cluster times {start} to {end})")?;
+            let closed = Vec::from_iter(closed.iter().copied().filter(|it| (first.number..=last.number).contains(it)));
+            for run in closed.chunk_by(|a, b| a + 1 == *b) {
+                let before = self.segment(first.number.max(run[0].saturating_sub(1)))?;
+                let after = self.segment(last.number.min(run[run.len() - 1] + 1))?;
+                let (from, to) = (show_second(before.before_unix_ms), show_second(after.after_unix_ms));
+                write!(
+                    text,
+                    "\n    but between {from} and {to} only with --collection: a restore had closed some names"
+                )?;
+            }
         }
         Ok(text)
     }
@@ -266,12 +323,13 @@ impl Archive {
     pub(super) fn prune(&self, unix_ms: i64) -> Result<()> {
         let mut first_kept = 0;
         for number in self.base_numbers()? {
-            if self.segment(number)?.after_unix_ms >= unix_ms {
-                break;
+            match self.find_segment(number)? {
+                Some(segment) if segment.after_unix_ms >= unix_ms => break,
+                Some(_) => first_kept = number,
+                None => {}
             }
-            first_kept = number;
         }
-        [BASES, BEGUN, PARTS, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
+        [BASES, BEGUN, PARTS, CLOSED, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
             let mut names = self.store.list(folder)?;
             names.retain(|name| number_of(name).is_some_and(|number| number < first_kept));
             self.store.delete(&names)

@@ -6,6 +6,7 @@
 //! bases/N        every document at the time of segment N
 //! begun/N        such a base is being taken
 //! parts/N-GROUP  one group's share of it
+//! closed/N       a restore had closed some names, at the time of segment N or since N - 1
 //! data/N-UUID    the documents and events that those list, in chunks
 //! ```
 //!
@@ -26,6 +27,7 @@ mod layout;
 mod moment;
 mod outcomes;
 mod partitions;
+mod patrol;
 mod store;
 mod stream;
 mod update;

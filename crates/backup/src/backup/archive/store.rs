@@ -57,6 +57,13 @@ impl Store {
         }
     }
 
+    pub(super) fn has(&self, name: &str) -> Result<bool> {
+        match self.runtime.block_on(self.objects.head(&name.into())) {
+            Err(Error::NotFound { .. }) => Ok(false),
+            outcome => outcome.map(|_| true).with_context(|| format!("cannot look for {name}")),
+        }
+    }
+
     /// Durably. False if something else has the name.
     pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
         match self.runtime.block_on(self.objects.put_opts(&name.into(), bytes.to_vec().into(), PutMode::Create.into()))

@@ -1,0 +1,54 @@
+//! Looking for the objects that a restore to the latest time needs, a few after each segment, round and round.
+//!
+//! It finds what the store has lost. It does not read chunks, and so finds no damage in them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::chunks::Chunk;
+use super::layout::{Archive, Segment};
+
+/// Of one turn. A store may charge for each request, and the next segment must not wait.
+const LOOKS_MAX: usize = 64;
+const TURN_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Patrol {
+    next_segment: u64,
+    /// Those of the segment before it that have yet to be looked for.
+    chunks: Vec<Chunk>,
+    base: u64,
+}
+
+impl Patrol {
+    /// Fails with `Spoiled` if it finds that something from this base to the segment `last` has gone.
+    pub(super) fn take_turn(&mut self, archive: &Archive, base: u64, last: u64) -> Result<()> {
+        if base != self.base || self.has_passed(last) {
+            *self = Self { next_segment: base, chunks: Vec::new(), base };
+        }
+        archive.check_has_base(base)?;
+        let (began, mut looks) = (Instant::now(), 0);
+        while looks < LOOKS_MAX && began.elapsed() < TURN_MAX && !self.has_passed(last) {
+            match self.chunks.pop() {
+                Some(chunk) => archive.check_has(&chunk.name)?,
+                None => self.read_next(archive)?,
+            }
+            looks += 1;
+        }
+        Ok(())
+    }
+
+    fn has_passed(&self, last: u64) -> bool {
+        self.chunks.is_empty() && self.next_segment > last
+    }
+
+    fn read_next(&mut self, archive: &Archive) -> Result<()> {
+        let Segment { number, events, catalog, possible, certain, .. } = archive.segment(self.next_segment)?;
+        let documents = if number == self.base { archive.base(number)? } else { Vec::new() };
+        self.chunks = [events, catalog, possible, certain.unwrap_or_default()].concat();
+        self.chunks.extend(documents.into_iter().map(|(_, chunk)| chunk));
+        self.next_segment += 1;
+        Ok(())
+    }
+}
