@@ -130,3 +130,34 @@ def test_a_backup_does_not_take_a_placeholder_for_an_empty_collection(source, tm
     cluster, client = source
     client.shop.command("create", "closed", restoring="adding")
     assert "had closed shop.closed" in waybill("backup", "--uri", cluster.uri, "--out", tmp_path, succeeds=False)
+
+
+def test_a_collection_that_is_named_like_one_of_outs_is_restored(source, target, tmp_path):
+    (old, client), (new, restored) = source, target
+    with following(old.uri, tmp_path):
+        pass
+    for ending in "totals", bson.ObjectId():
+        client.shop[f"tmp.agg_out.{ending}"].insert_one({})
+    moment, state = now(client), everything(client)
+    client.drop_database("shop")
+    with following(old.uri, tmp_path):
+        archived(client, tmp_path)
+    restore(new.uri, tmp_path, moment)
+    assert everything(restored) == state
+
+
+def test_a_second_has_its_own_users_though_no_document_was_written_after_it(source, target, tmp_path):
+    (old, client), (new, restored) = source, target
+    client.shop.command("createUser", "clerk", pwd="secret", roles=[])
+    with following(old.uri, tmp_path):
+        pass
+    next_second()
+    second = next_second()
+    client.shop.command("dropUser", "clerk")
+    client.shop.command("createUser", "intruder", pwd="secret", roles=[])
+    next_second()
+    with following(old.uri, tmp_path):
+        archived(client, tmp_path)
+    client.shop.command("dropUser", "intruder")
+    said = restore(new.uri, tmp_path, second)
+    assert ids(restored.shop.command("usersInfo")["users"]) == ["shop.clerk"] and "users or roles changed" in said

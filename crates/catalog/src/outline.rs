@@ -17,6 +17,8 @@ pub struct DefinitionChange {
     pub collection: Option<CollectionId>,
     /// MongoDB's `operationDescription`.
     pub description: Option<RawDocumentBuf>,
+    /// Whether a `$out` is filling the collection. Format 30 did not record it.
+    pub is_temporary: Option<bool>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -85,7 +87,13 @@ impl DefinitionChange {
         match (record.collection, before, after) {
             (CollectionId::DROPS, Some(finished), None) => {
                 let namespace = finished.get_str("database")?.to_owned();
-                Ok(vec![Self { kind: DefinitionKind::DropDatabase, namespace, collection: None, description: None }])
+                Ok(vec![Self {
+                    kind: DefinitionKind::DropDatabase,
+                    namespace,
+                    collection: None,
+                    description: None,
+                    is_temporary: None,
+                }])
             }
             (CollectionId::COLLECTIONS, _, Some(after)) => {
                 Self::between(before.map(Outline::parse).transpose()?, Outline::parse(after)?)
@@ -97,7 +105,14 @@ impl DefinitionChange {
     fn between(before: Option<Outline>, after: Outline) -> Result<Vec<Self>> {
         let mut changes = Vec::new();
         let collection = (after.stage != "dropped").then_some(after.id);
-        let change = |kind, description| Self { kind, namespace: after.namespace.to_owned(), collection, description };
+        let is_temporary = after.document.get_bool("temporary").ok();
+        let change = |kind, description| Self {
+            kind,
+            namespace: after.namespace.to_owned(),
+            collection,
+            description,
+            is_temporary,
+        };
         let view = before.as_ref().and_then(Outline::view).map(ToOwned::to_owned);
         let before = before.filter(|before| before.stage != "dropped");
         match (before.as_ref(), after.stage) {

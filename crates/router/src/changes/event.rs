@@ -214,6 +214,9 @@ fn show_definition(mut event: RawDocumentBuf, change: &DefinitionChange, present
     if let (DefinitionKind::Modify { state }, true) = (&change.kind, presentation.is_for_backup) {
         event.append(cstr!("stateAfterChange"), state);
     }
+    if let Some(is_temporary) = change.is_temporary.filter(|_| presentation.is_for_backup) {
+        event.append(cstr!("temporary"), is_temporary);
+    }
     event
 }
 

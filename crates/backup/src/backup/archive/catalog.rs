@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use bson::oid::ObjectId;
 use bson::{RawDocument, RawDocumentBuf, Timestamp};
 use waybill_document::{Cap, IndexSpec, field};
 
@@ -17,7 +18,7 @@ use crate::backup::snapshot::{Listed, Listing};
 use crate::client::documents;
 use crate::definition::without;
 
-/// How `$out` names the collection that it fills.
+/// With an ObjectId, the name of the collection that a `$out` fills.
 const TEMPORARY: &str = "tmp.agg_out.";
 /// A capped collection and a time series make these for themselves.
 const UNLISTED_INDEXES: [&str; 2] = [Cap::INDEX, "$time"];
@@ -30,10 +31,10 @@ struct Catalog<'a> {
     entries: BTreeMap<Name, Listed>,
 }
 
-pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<Listing> {
+pub(super) fn collections_at(archive: &Archive, point: &RestorePoint) -> Result<Vec<Listed>> {
     let (earlier, later) = match &point.segments[..] {
         [.., earlier, later] if point.time < later.time => (earlier, later),
-        [.., last] => return read_listing(archive, last),
+        [.., last] => return Ok(read_listing(archive, last)?.collections),
         [] => bail!("it has no segments"),
     };
     let (before, after) = (read_listing(archive, earlier)?, read_listing(archive, later)?);
@@ -72,11 +73,17 @@ pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<List
             catalog.entries.insert(name, listed);
         }
     }
-    if before.users_and_roles != after.users_and_roles {
+    Ok(catalog.entries.into_values().collect())
+}
+
+pub(super) fn users_and_roles_at(archive: &Archive, point: &RestorePoint) -> Result<Vec<RawDocumentBuf>> {
+    let (earlier, later) = (&point.last_early, point.segments.last().unwrap_or(&point.last_early));
+    let users_and_roles = read_listing(archive, earlier)?.users_and_roles;
+    if users_and_roles != read_listing(archive, later)?.users_and_roles {
         let [from, to] = [earlier, later].map(|it| show_second(it.before_unix_ms));
         eprintln!("warning: users or roles changed between {from} and {to}. The archive has them as of {from}");
     }
-    Ok(Listing { collections: catalog.entries.into_values().collect(), users_and_roles: before.users_and_roles })
+    Ok(users_and_roles)
 }
 
 /// The changes of definitions, and the first write to each collection, in order.
@@ -126,7 +133,7 @@ impl Catalog<'_> {
             "drop" => return Ok(()),
             "create" => {
                 definition.options = without(description?, "idIndex");
-                listed.is_temporary = name.1.starts_with(TEMPORARY);
+                listed.is_temporary = event.get_bool("temporary").unwrap_or_else(|_| is_named_by_out(&name.1));
             }
             "rename" => listed.is_temporary = false,
             kind @ ("createIndexes" | "dropIndexes") => {
@@ -157,6 +164,11 @@ impl Catalog<'_> {
         self.entries.insert(name, listed);
         Ok(())
     }
+}
+
+/// All that tells such a collection in the events of format 30.
+fn is_named_by_out(name: &str) -> bool {
+    name.strip_prefix(TEMPORARY).is_some_and(|id| ObjectId::parse_str(id).is_ok())
 }
 
 fn name_in(event: &RawDocument, place: &str) -> Option<Name> {

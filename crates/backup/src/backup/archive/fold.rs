@@ -10,7 +10,7 @@ use bson::{Document, RawBsonRef, RawDocument};
 use waybill_document::{field, key, show};
 
 use super::buckets::{each_in_order, hash_of_id, hashes_in};
-use super::catalog::{self, listing_at};
+use super::catalog::{self, collections_at, users_and_roles_at};
 use super::chunks::Chunk;
 use super::layout::Archive;
 use super::moment::{Moment, RestorePoint};
@@ -24,7 +24,7 @@ use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
 use crate::backup::share::Share;
-use crate::backup::snapshot::{Listed, Listing, check_open};
+use crate::backup::snapshot::{Listed, check_open};
 use crate::definition::{Definition, STAGING};
 use crate::directories::create_directory;
 use crate::problems::Problems;
@@ -53,8 +53,8 @@ pub(in crate::backup) fn fold(
     problems: &Problems,
 ) -> Result<()> {
     let point = moment.locate(archive, jobs)?;
-    let Listing { collections, users_and_roles } = listing_at(archive, &point)?;
-    let chosen = choose(collections, choices)?;
+    let chosen = choose(collections_at(archive, &point)?, choices)?;
+    let users_and_roles = users_and_roles_at(archive, &point)?;
     let wanted: Wanted = chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, &it.definition))).collect();
     let partitions = read_archive(archive, &point, &wanted, own, jobs)?;
 
@@ -79,7 +79,7 @@ pub(in crate::backup) fn fold(
     let (outcomes, sum) = file.finish()?;
     sums.0.insert(OUTCOMES.to_owned(), sum);
 
-    let balancer = point.segments.iter().rfind(|it| it.time <= point.time).context("its base is too late")?.balancer;
+    let balancer = point.last_early.balancer;
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
     sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
     sums.write(out)

@@ -31,6 +31,9 @@ pub(super) struct RestorePoint {
     pub(super) date: DateTime,
     /// From that of a base, to the first whose time is not earlier than `time`.
     pub(super) segments: Vec<Segment>,
+    /// The last of them that is surely not later than what was asked for. No event tells of users or of the balancer, so `time`
+    /// may be after a second's start and after changes to those.
+    pub(super) last_early: Segment,
 }
 
 impl FromStr for Moment {
@@ -92,7 +95,9 @@ impl Moment {
         };
         segments.push(newest);
         segments.truncate(segments.partition_point(|segment| segment.time < time) + 1);
-        Ok(Some(RestorePoint { time, date: DateTime::from_millis(unix_ms), segments }))
+        let last_early =
+            segments.iter().rfind(|it| it.time <= time && self.follows(it)).unwrap_or(&segments[0]).clone();
+        Ok(Some(RestorePoint { time, date: DateTime::from_millis(unix_ms), segments, last_early }))
     }
 
     /// Whether a base of the segment's time is early enough.
@@ -102,6 +107,11 @@ impl Moment {
             Self::Wall { unix_ms } => segment.after_unix_ms < unix_ms,
             Self::Cluster(time) => segment.time <= time,
         }
+    }
+
+    /// As `includes`, but the cluster's time may show it too, since that is never behind the date.
+    fn follows(self, segment: &Segment) -> bool {
+        self.includes(segment) || matches!(self, Self::Wall { unix_ms } if to_ms(segment.time) < unix_ms)
     }
 
     /// Whether nothing after the segment is needed.
@@ -115,7 +125,7 @@ impl Moment {
 
     fn note_events(self, archive: &Archive, previous: &Segment, segment: &Segment, cut: &mut Cut) -> Result<()> {
         let Self::Wall { unix_ms } = self else { return Ok(()) };
-        if to_ms(segment.time) < unix_ms || self.includes(segment) {
+        if self.follows(segment) {
             cut.note(segment.time, Side::Early);
             return Ok(());
         }

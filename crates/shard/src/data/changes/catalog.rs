@@ -12,7 +12,7 @@ pub(super) fn outline(collection: CollectionId, document: &[u8]) -> Option<Vec<u
     let names: &[&str] = match collection {
         CollectionId::GROUPS => &["_id", "founding", "joining", "standing"],
         CollectionId::COLLECTIONS => {
-            &["_id", "id", "stage", "options", "indexes", "rename", "unused", "modifications", "creator"]
+            &["_id", "id", "stage", "options", "indexes", "rename", "unused", "modifications", "creator", "temporary"]
         }
         CollectionId::DROPS => &["database"],
         _ => return None,
