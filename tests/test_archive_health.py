@@ -12,6 +12,8 @@ from test_archive import archived, clusters, everything, following, next_second,
 from test_tools_lose_nothing import STAGING, stop_while_publishing
 from tools import wait_for, waybill
 
+# ruff: noqa: F811
+
 pytestmark = pytest.mark.waybill_only
 
 

@@ -228,21 +228,45 @@ HARMS = {
     "a part loses a document": lambda client: last_part(client).delete_one({}),
     "a part loses its index": lambda client: last_part(client).drop_indexes(),
     "one in place is dropped": lambda client: client.shop.a.drop(),
+    "one in place loses its index": lambda client: client.shop.a.drop_indexes(),
+    "one in place gets a longer lifetime": lambda client: client.shop.command("collMod", "a", index={"name": "n_1", "expireAfterSeconds": 99}),
     "one in place is emptied": lambda client: client.shop.a.delete_many({}),
     "one in place is replaced": lambda client: client.shop.a.aggregate([{"$set": {"other": True}}, {"$out": "a"}]),
 }
 
 
 @pytest.mark.parametrize("harm", HARMS)
-def test_a_restore_is_carried_on_only_if_all_that_it_loaded_is_there(own, client, tmp_path, harm):
+def test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place(own, client, tmp_path, harm):
     for name in "ab":
-        client.shop[name].create_index("n", unique=True)
+        client.shop[name].create_index("n", unique=True, expireAfterSeconds=60)
         client.shop[name].insert_many({"n": number} for number in range(3))
     waybill("backup", "--uri", own.uri, "--out", tmp_path)
-    before, restore = state(client), ["restore", "--from", tmp_path, "--drop"]
+
+    def use(is_harmed):
+        client.shop.a.insert_one({"_id": "receipt"})
+        if is_harmed:
+            HARMS[harm](client)
+
+    use("in place" in harm)
+    expected, restore = state(client), ["restore", "--from", tmp_path, "--drop"]
     client.shop.b.insert_one({"n": "since the backup"})
     stop_while_publishing(own, *restore)
-    HARMS[harm](client)
+    use(True)
+    waybill(*restore, "--uri", own.uri)
+    assert state(client) == expected
+
+
+def test_a_restore_that_was_given_up_is_not_carried_on(own, client, tmp_path):
+    for name in "abc":
+        client.shop[name].insert_one({"crates": 100})
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    before, restore = state(client), ["restore", "--from", tmp_path, "--drop"]
+    stop_while_publishing(own, *restore)
+    client.shop.command("collMod", "b", restoring="off")
+    for name, crates in ("a", -10), ("b", 10):
+        client.shop[name].update_one({}, {"$inc": {"crates": crates}})
+    assert "shop.b has been opened" in waybill(*restore, "--uri", own.uri, succeeds=False)
+    client.shop.command("collMod", "c", restoring="off")
     waybill(*restore, "--uri", own.uri)
     assert state(client) == before
 

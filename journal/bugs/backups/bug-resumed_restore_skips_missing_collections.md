@@ -13,7 +13,7 @@ under one name or the other, and otherwise starts afresh. Options, shard keys, i
 manifest before the first rename; all but the counts are again after the last, with views and users
 (`backup/src/backup/comparison.rs`). The marker is dropped last, and `dropDatabase` is no longer used.
 
-**Test.** `test_a_restore_is_carried_on_only_if_all_that_it_loaded_is_there` and
+**Test.** `test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place` and
 `test_a_restore_compares_its_result_with_the_backup` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** Each restored collection is read once, to count it. The role `restore` may not read, so for it that is a
@@ -21,5 +21,4 @@ manifest before the first rename; all but the counts are again after the last, w
 
 **An independent check** emptied a collection that was already in place, and ran the restore again. It printed `Restored`, with
 the collection empty. A run that would carry on now counts those too, unless their documents may have expired, and starts afresh
-if any are lacking: a case of `test_a_restore_is_carried_on_only_if_all_that_it_loaded_is_there`. Contents are still not
-compared.
+if any are lacking. That was a mistake, and [has been undone](bug-resumed_restore_erases_writes_to_restored_collections.md).

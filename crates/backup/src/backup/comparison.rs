@@ -35,9 +35,18 @@ impl Holdings {
         self.compare(found, wanted).map(|()| found)
     }
 
-    pub(super) fn check_but_for_expiry(&self, wanted: &Definition) -> Result<&Definition> {
-        let found = self.get(wanted).context("it is missing")?;
-        self.compare(&found.without_expiry(), &wanted.without_expiry()).map(|()| found)
+    /// Only those of its lifetimes that have still to be started. An application may have dropped an index, or set its own.
+    pub(super) fn awaiting_expiry(&self, wanted: &Definition) -> Option<Definition> {
+        let (found, bare) = (self.get(wanted)?, wanted.without_expiry());
+        let present = Vec::from_iter(found.indexes.iter().flat_map(|index| spelled_out(index)));
+        let is_present = |index| spelled_out(index).is_ok_and(|it| present.contains(&it));
+        let indexes = wanted.indexes.iter().zip(&bare.indexes).filter(|(_, bare)| is_present(bare));
+        let has_options = fields(&found.options) == fields(&bare.options);
+        Some(Definition {
+            indexes: indexes.map(|(index, _)| index.clone()).collect(),
+            options: if has_options { wanted.options.clone() } else { RawDocumentBuf::new() },
+            ..wanted.clone()
+        })
     }
 
     fn compare(&self, found: &Definition, wanted: &Definition) -> Result<()> {

@@ -3,7 +3,7 @@
 //! The staging database's collection `progress` says what has been loaded. It only saves work: a document that is sent twice is
 //! refused as a duplicate, and no part is believed until its digest is right. Each `_id` begins with the run:
 //!
-//! - `RUN`: the parts have been created, for this `plan`.
+//! - `RUN`: the parts have been created, for this `plan`. Later, the `losses` when they were found whole, and how far the `renames` are.
 //! - `RUN.PART.SUM`: so many `documents` of the file with this sum are in that part.
 //! - `RUN.K/N`: that machine has finished, and what it loaded has these `digests`.
 
@@ -17,7 +17,9 @@ use waybill_client::Deployment;
 use waybill_document::{Code, Digest};
 
 use super::checksums::Sums;
+use super::losses::Losses;
 use super::manifest::DataFile;
+use super::opening::Renames;
 use super::share::Share;
 use super::verify::read_file;
 use crate::client::{Batch, Client, InsertMode, documents};
@@ -56,6 +58,10 @@ pub(super) struct FileToLoad<'a> {
 }
 
 impl LoadProgress {
+    pub(super) fn none(run: &str) -> Self {
+        Self { run: run.to_owned(), notes: BTreeMap::new() }
+    }
+
     pub(super) fn read(client: &mut Client, run: &str) -> Result<Self> {
         let mut notes = BTreeMap::new();
         for note in client.all(STAGING, &rawdoc! {"find": STAGING_PROGRESS})? {
@@ -71,6 +77,23 @@ impl LoadProgress {
 
     pub(super) fn has_begun(&self, plan: &str) -> bool {
         self.notes.get("").is_some_and(|note| note.get_str("plan").is_ok_and(|it| it == plan))
+    }
+
+    pub(super) fn note_losses(&self, client: &mut Client, losses: &Losses) -> Result<()> {
+        self.amend(client, rawdoc! {"$set": {"losses": bson::serialize_to_raw_document_buf(&losses.0)?}})
+    }
+
+    pub(super) fn losses(&self) -> Result<Losses> {
+        self.notes.get("").map_or_else(|| Ok(Losses::default()), |note| Losses::read(note))
+    }
+
+    pub(super) fn note_renames(&self, client: &mut Client, renames: Renames) -> Result<()> {
+        self.amend(client, rawdoc! {"$max": {"renames": renames as i32}})
+    }
+
+    pub(super) fn renames(&self) -> Option<Renames> {
+        let noted = self.notes.get("")?.get_i32("renames").ok()?;
+        [Renames::Begun, Renames::Ended].into_iter().find(|&it| it as i32 == noted)
     }
 
     pub(super) fn finish(&self, client: &mut Client, own: Share, digests: &Digests) -> Result<()> {
@@ -93,6 +116,11 @@ impl LoadProgress {
             digests.entry(item.get_str("ns")?.to_owned()).or_default().merge(digest.context("a malformed digest")?);
         }
         Ok(digests)
+    }
+
+    /// No upsert, which would bring the staging database back if another run had finished meanwhile.
+    fn amend(&self, client: &mut Client, change: RawDocumentBuf) -> Result<()> {
+        client.update((STAGING, STAGING_PROGRESS), rawdoc! {"q": {"_id": self.run.as_str()}, "u": change})
     }
 
     fn note(&self, client: &mut Client, name: &str, change: RawDocumentBuf) -> Result<()> {

@@ -6,10 +6,10 @@
 //! 1. `loading.RUN`. Documents go into collections of the staging database, its *parts*. Another run carries on, and
 //!    starts afresh if they then differ from the backup. Other machines help with this stage only.
 //! 2. `publishing.BACKUP.RUN.IDS`. They take their real names, users are added, and expiry starts. IDS is a digest of
-//!    the parts' ids, which a rename keeps. Another run carries on if it finds every one of them, under either name.
+//!    the parts' ids, which a rename keeps. Another run carries on with those that have not been renamed; see `opening`.
 //!    Every name is closed before the first is renamed, so no client sees one collection restored and then another not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
@@ -23,10 +23,12 @@ use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::loading::{Digests, FileToLoad, LoadProgress, Loader};
+use super::losses::Losses;
 use super::lost_group::Repair;
 use super::manifest::{Balancer, Collection, MANIFEST, Manifest, plain};
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
+use super::opening::{Names, Renames, count_opened};
 use super::outcomes::{mark_erased_outcomes, restore_outcomes};
 use super::rehearsal::rehearse;
 use super::share::Share;
@@ -104,10 +106,13 @@ struct Restore<'a> {
     sums: Sums,
     /// Of this machine's share.
     digests: Digests,
+    /// So many of the first parts were given their real names by earlier runs.
+    opened: usize,
+    /// From before the parts were last compared with the backup.
+    losses: Losses,
 }
 
 /// A run that has loaded every part, as its marker names it.
-#[derive(PartialEq)]
 struct Loaded {
     backup: String,
     run: String,
@@ -189,7 +194,8 @@ impl RestoreArgs {
                 .run(&self.lost_group);
         }
         let client = Client::new(&deployment, 0)?;
-        let restore = Restore { args: &self, client, deployment, manifest: &manifest, sums, digests };
+        let (opened, losses) = Default::default();
+        let restore = Restore { args: &self, client, deployment, manifest: &manifest, sums, digests, opened, losses };
         if !self.part.is_first() {
             restore.help().context("this part is UNFINISHED; run it again to finish it")?;
             println!("Loaded {summary}. The first machine finishes the restore");
@@ -207,19 +213,21 @@ impl<'a> Restore<'a> {
         let unfinished = "the restore is UNFINISHED; run it again to finish it";
         self.client.begin_changes(STAGING).context("nothing was changed")?;
         let loaded = match self.find_loaded().context("nothing was changed")? {
-            Some(loaded) => loaded,
+            Some((loaded, spoiled)) => self.load_again(&loaded.run, &spoiled).context(unfinished).map(|()| loaded)?,
             None => {
                 self.check_room().context("nothing was changed")?;
                 let zone_ranges = self.zone_ranges().context("nothing was changed")?;
                 self.load(&zone_ranges).context(unfinished)?
             }
         };
-        let published = self.publish(&loaded);
+        let problems = Problems::default();
+        let published = self.publish(&loaded, &problems);
         if published.is_err() && list_names(&mut self.client, STAGING).is_ok_and(|names| names.is_empty()) {
             // Another has finished meanwhile, so nothing else would open the names that this one has closed since.
             reopen_all_but(&mut self.client, &BTreeSet::new()).context(unfinished)?;
         }
-        published.context(unfinished)
+        published.context(unfinished)?;
+        problems.verdict().context("the restore has ended, but documents are MISSING")
     }
 
     fn help(mut self) -> Result<()> {
@@ -246,36 +254,61 @@ impl<'a> Restore<'a> {
         Ok(None)
     }
 
-    /// What an earlier run has loaded of this backup, if all of that is still there.
-    fn find_loaded(&mut self) -> Result<Option<Loaded>> {
+    /// The earlier run to carry on, if one has loaded this backup. With it, the parts that must be loaded again.
+    fn find_loaded(&mut self) -> Result<Option<(Loaded, Vec<Part<'a>>)>> {
         let staged = list_names(&mut self.client, STAGING)?;
         let Some(marked) = staged.iter().filter_map(|name| Loaded::read(name)).find(|it| it.backup == self.backup())
         else {
             return Ok(None);
         };
+        let afresh = |cause: &str| {
+            eprintln!("The unfinished restore cannot be carried on, and must start afresh: {cause}");
+            Ok(None)
+        };
         let holdings = self.holdings()?;
-        let found = self.check_parts(&marked.run, &holdings);
-        let found = found.and_then(|found| self.recount_published(&marked.run, &holdings).map(|()| found));
-        match found.and_then(|found| (found == marked).then_some(found).context("a collection has been replaced")) {
-            Ok(loaded) => Ok(Some(loaded)),
-            Err(error) => {
-                eprintln!("The unfinished restore cannot be carried on, and must start afresh: {error:#}");
-                Ok(None)
+        let Some(opened) = self.count_opened(&marked, &holdings)? else {
+            return afresh("its names have been opened, or its parts dropped");
+        };
+        self.opened = opened;
+        let (spoiled, faults): (Vec<_>, Vec<_>) = self.find_spoiled(&marked.run, &holdings)?.into_iter().unzip();
+        match faults.first() {
+            None => {}
+            Some(fault) if opened == 0 => return afresh(&format!("{fault:#}")),
+            Some(fault) => {
+                let holdings = self.holdings()?;
+                ensure!(self.count_opened(&marked, &holdings)? == Some(opened), "an earlier run was still at work");
+                ensure!(
+                    self.args.part == Share::ALL,
+                    "{fault:#}. No one machine can load it again. Drop {STAGING}, and restore the closed collections with --collection"
+                );
             }
         }
+        if opened > 0 {
+            eprintln!("An earlier run put {opened} collections in place. All that has been done to them since is kept");
+        }
+        Ok(Some((marked, spoiled)))
     }
 
-    /// Fails if a part that has its real name has lost documents, unless they may have expired.
-    fn recount_published(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
-        let digests = self.all_digests(run)?;
-        for Part { real, .. } in self.parts(run).filter(|part| holdings.get(&part.staged).is_none()) {
-            if let Some(found) = holdings.get(&real).filter(|found| !found.has_expiry()) {
-                let count = found.digest(&mut self.client)?.0;
-                let wanted = digests.get(&real.namespace()).map_or(0, |it| it.documents);
-                ensure!(count >= wanted, "{} has {count} of its {wanted} documents", real.namespace());
-            }
+    fn count_opened(&mut self, marked: &Loaded, holdings: &Holdings) -> Result<Option<usize>> {
+        let parts = Vec::from_iter(self.parts(&marked.run));
+        let names = Vec::from_iter(parts.iter().map(|Part { staged, real, .. }| Names { staged, real }));
+        let renames = LoadProgress::read(&mut self.client, &marked.run)?.renames();
+        count_opened(&names, holdings, self.digest_ids(&marked.run, holdings) == marked.ids, renames)
+    }
+
+    /// Starting afresh would erase what has been written to the collections that are in place.
+    fn load_again(&mut self, run: &str, parts: &[Part<'a>]) -> Result<()> {
+        if parts.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let zone_ranges = self.zone_ranges()?;
+        for part in parts {
+            eprintln!("What was loaded of {} is not as in the backup, and is loaded again", part.real.namespace());
+            part.staged.drop(&mut self.client)?;
+            part.create(&mut self.client, &zone_ranges)?;
+        }
+        self.load_parts(parts, &LoadProgress::none(run))?;
+        self.check_parts(run).map(drop)
     }
 
     fn check_room(&mut self) -> Result<()> {
@@ -345,19 +378,7 @@ impl<'a> Restore<'a> {
         let (marker, leftovers) = (in_staging(format!("{LOADING}{run}")), list_names(&mut self.client, STAGING)?);
         marker.create(&mut self.client)?;
         leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
-        for Part { real, staged, collection } in self.parts(&run) {
-            let client = &mut self.client;
-            let ranges = zone_ranges.get(&real.namespace()).map_or(&[][..], Vec::as_slice);
-            let is_zoned = !ranges.is_empty() && real.shard_key.is_some();
-            (staged.create_as_it_was(client))
-                .and_then(|()| staged.set_zone_ranges(client, ranges))
-                .and_then(|()| staged.shard_without_index(client))
-                .and_then(|()| staged.secondary_indexes().try_for_each(|index| staged.create_index(client, index)))
-                .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
-                .and_then(|()| if collection.no_balance { staged.turn_balancing_off(client) } else { Ok(()) })
-                .and_then(|()| if is_zoned { staged.check_in_zones(client) } else { Ok(()) })
-                .with_context(|| format!("cannot create {}", real.namespace()))?;
-        }
+        self.parts(&run).try_for_each(|part| part.create(&mut self.client, zone_ranges))?;
         let plan = self.plan()?;
         LoadProgress::read(&mut self.client, &run)?.begin(&mut self.client, &plan)?;
         Ok(run)
@@ -375,20 +396,27 @@ impl<'a> Restore<'a> {
     }
 
     fn load_share(&mut self, run: &str) -> Result<()> {
-        let files_of = |Part { real, staged, collection }: Part<'a>| {
-            let files = collection.files.iter();
-            files.map(move |file| FileToLoad { namespace: real.namespace(), part: staged.name.clone(), file })
-        };
-        let (files, earlier) =
-            (Vec::from_iter(self.parts(run).flat_map(files_of)), LoadProgress::read(&mut self.client, run)?);
+        let earlier = LoadProgress::read(&mut self.client, run)?;
+        self.load_parts(&Vec::from_iter(self.parts(run)), &earlier)
+    }
+
+    fn load_parts(&self, parts: &[Part<'a>], earlier: &LoadProgress) -> Result<()> {
+        let files = Vec::from_iter(parts.iter().flat_map(|Part { real, staged, collection }| {
+            collection.files.iter().map(|file| FileToLoad {
+                namespace: real.namespace(),
+                part: staged.name.clone(),
+                file,
+            })
+        }));
         let Self { args, deployment, sums, .. } = self;
         Loader { deployment, directory: &args.from, sums, jobs: args.jobs, mib_per_s: args.mib_per_s }
-            .load(&files, &earlier)
+            .load(&files, earlier)
     }
 
     fn end_loading(&mut self, run: &str) -> Result<Loaded> {
-        let staged = Holdings::list(&mut self.client, [STAGING])?;
-        let loaded = self.check_parts(run, &staged)?;
+        let staged = self.check_parts(run)?;
+        LoadProgress::none(run).note_losses(&mut self.client, &self.losses)?;
+        let loaded = Loaded { backup: self.backup(), run: run.to_owned(), ids: self.digest_ids(run, &staged) };
         let marker = staged.get(&in_staging(format!("{LOADING}{run}"))).context("another restore may have begun")?;
         marker.rename(&mut self.client, &loaded.marker(), false).context("another restore may have begun")?;
         Ok(loaded)
@@ -398,7 +426,7 @@ impl<'a> Restore<'a> {
         LoadProgress::read(&mut self.client, run)?.complete_digests(self.digests.clone())
     }
 
-    /// The count and the digest of each that is still in the staging database.
+    /// The count and the digest of each that is left, unless it is missing.
     fn digest_parts(&self, run: &str, holdings: &Holdings) -> Result<Vec<Option<(u64, String)>>> {
         let (deployment, machines) = (&self.deployment, self.args.part.machines() as u64);
         let digest = |client: &mut Client, part: &Part, _: &_| {
@@ -408,30 +436,42 @@ impl<'a> Restore<'a> {
             }
             digest_by_group(deployment, client, found).map(|it| Some((it.documents, it.to_string())))
         };
-        share(&Vec::from_iter(self.parts(run)), self.args.jobs, |number| Client::new(deployment, number), digest)
+        share(&Vec::from_iter(self.parts_left(run)), self.args.jobs, |number| Client::new(deployment, number), digest)
     }
 
-    /// Fails unless each part is there as the backup has it, under one name or the other.
-    fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
-        let (mut ids, digests) = (digest::Context::new(&SHA256), self.all_digests(run)?);
-        for (Part { real, staged, .. }, found) in self.parts(run).zip(self.digest_parts(run, holdings)?) {
+    /// Fails unless each part that is left is as the backup has it. Gives what the staging database holds.
+    fn check_parts(&mut self, run: &str) -> Result<Holdings> {
+        let staged = Holdings::list(&mut self.client, [STAGING])?;
+        self.find_spoiled(run, &staged)?.into_iter().next().map_or(Ok(staged), |(_, fault)| Err(fault))
+    }
+
+    /// Those of the parts that are left which are not as the backup has them, and why.
+    fn find_spoiled(&mut self, run: &str, holdings: &Holdings) -> Result<Vec<(Part<'a>, anyhow::Error)>> {
+        self.losses = Losses::fetch(&mut self.client)?;
+        let (mut spoiled, digests) = (Vec::new(), self.all_digests(run)?);
+        for (part, found) in self.parts_left(run).zip(self.digest_parts(run, holdings)?) {
+            let namespace = part.real.namespace();
             let check = || {
-                let Some((count, digest)) = found else {
-                    // It has its real name, so its documents may have begun to expire.
-                    return holdings.check_but_for_expiry(&real);
-                };
-                let wanted = digests.get(&real.namespace()).copied().unwrap_or_default();
+                let (count, digest) = found.context("it is missing")?;
+                let wanted = digests.get(&namespace).copied().unwrap_or_default();
                 ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
                 ensure!(digest == wanted.to_string(), "its documents differ");
-                holdings.check(&staged)
+                holdings.check(&part.staged)
             };
-            let found = check().with_context(|| format!("{} is not as in the backup", real.namespace()))?;
-            ids.update(found.uuid.as_deref().context("a collection is listed without its id")?);
+            let fault = check().with_context(|| format!("{namespace} is not as in the backup")).err();
+            spoiled.extend(fault.map(|fault| (part, fault)));
         }
-        Ok(Loaded { backup: self.backup(), run: run.to_owned(), ids: hex(&ids.finish().as_ref()[..16]) })
+        Ok(spoiled)
     }
 
-    fn publish(&mut self, loaded: &Loaded) -> Result<()> {
+    /// Of each part under its staged name, or else of what has its real one.
+    fn digest_ids(&self, run: &str, holdings: &Holdings) -> String {
+        let found = self.parts(run).filter_map(|part| holdings.get(&part.staged).or(holdings.get(&part.real)));
+        let ids = Vec::from_iter(found.filter_map(|it| it.uuid.as_deref())).concat();
+        hex(&digest::digest(&SHA256, &ids).as_ref()[..16])
+    }
+
+    fn publish(&mut self, loaded: &Loaded, problems: &Problems) -> Result<()> {
         restore_outcomes(
             &mut self.client,
             &self.args.from,
@@ -444,20 +484,20 @@ impl<'a> Restore<'a> {
         let mut present = definitions.iter().filter_map(|definition| staging.get(definition));
         let replaces = self.args.drop && present.any(|found| !found.is_placeholder());
         self.mark_erased_if(replaces)?;
+        self.losses.check_none_since(&mut self.client)?;
         self.put_in_place(loaded, &staging)?;
         self.mark_erased_if(replaces)?;
-        definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
+        let opened = self.parts(&loaded.run).take(self.opened).filter_map(|part| staging.awaiting_expiry(&part.real));
+        let mut expiring = opened.chain(self.parts_left(&loaded.run).map(|part| part.real));
+        expiring.try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
             self.client.change(ADMIN, &rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib})?;
         }
         let own_roles = restore_roles(&mut self.client, &plain(&self.manifest.roles), self.args.replace_users)?;
         let own_account = restore_users(&mut self.client, plain(&self.manifest.users), self.args.replace_users)?;
 
-        let holdings = self.holdings()?;
-        for wanted in &definitions {
-            holdings.check(wanted).with_context(|| format!("{} is not as in the backup", wanted.namespace()))?;
-        }
-        ensure!(self.check_parts(&loaded.run, &holdings)? == *loaded, "a collection has been replaced meanwhile");
+        self.compare_result(&loaded.run, &staging)?;
+        self.report_losses(&loaded.run, problems)?;
         let (marker, mut leftovers) = (loaded.marker(), list_names(&mut self.client, STAGING)?);
         ensure!(leftovers.contains(&marker.name), "another restore has begun");
         leftovers.sort_by_key(|name| *name == marker.name);
@@ -466,14 +506,46 @@ impl<'a> Restore<'a> {
         own_account.map_or(Ok(()), |user| replace_user(&mut self.client, &user))
     }
 
+    /// Fails unless all that this run has put in place is there. `before` is what the cluster held until then.
+    fn compare_result(&mut self, run: &str, before: &Holdings) -> Result<()> {
+        let holdings = self.holdings()?;
+        let ids = BTreeMap::from_iter(self.parts_left(run).map(|it| (it.real.namespace(), before.get(&it.staged))));
+        for wanted in self.definitions() {
+            let found =
+                holdings.check(&wanted).with_context(|| format!("{} is not as in the backup", wanted.namespace()));
+            match (ids.get(&wanted.namespace()), found) {
+                (None, Err(change)) if self.opened > 0 => {
+                    eprintln!("warning: since an earlier run put it in place, {change:#}")
+                }
+                (None, found) => _ = found?,
+                (Some(part), found) => {
+                    ensure!(Some(&found?.uuid) == part.map(|it| &it.uuid), "a collection has been replaced meanwhile")
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applications may have changed the collections, so no comparison could show what a group has taken with it.
+    fn report_losses(&mut self, run: &str, problems: &Problems) -> Result<()> {
+        let restored = BTreeSet::from_iter(self.parts(run).map(|part| part.real.namespace()));
+        for (group, record) in LoadProgress::read(&mut self.client, run)?.losses()?.records_since(&mut self.client)? {
+            if let Some(namespace) = restored.get(record.get_str("ns")?) {
+                let advice = format!("Put them back with --lost-group {group} --collection {namespace}");
+                problems.report(namespace, format_args!("{group} was lost with its documents meanwhile. {advice}"));
+            }
+        }
+        Ok(())
+    }
+
     fn mark_erased_if(&mut self, replaces: bool) -> Result<()> {
         let marked = if replaces { mark_erased_outcomes(&mut self.client, &self.sums, self.manifest) } else { Ok(()) };
         marked.context("cannot mark the transactions that the restore erases")
     }
 
     fn put_in_place(&mut self, loaded: &Loaded, holdings: &Holdings) -> Result<()> {
-        let left =
-            Vec::from_iter(self.parts(&loaded.run).filter_map(|part| Some((holdings.get(&part.staged)?, part.real))));
+        let left = self.parts_left(&loaded.run).map(|part| Some((holdings.get(&part.staged)?, part.real)));
+        let left = left.collect::<Option<Vec<_>>>().context("a part has gone meanwhile")?;
         let (definitions, client, replaces) = (self.definitions(), &mut self.client, self.args.drop);
         let what = |real: &Definition| format!("cannot put {} in place", real.namespace());
         // One rename is atomic by itself.
@@ -491,14 +563,18 @@ impl<'a> Restore<'a> {
             }
             reopen_all_but(client, &left.iter().map(|(_, real)| real.namespace()).collect())
         })?;
-        for view in definitions.iter().filter(|it| it.is_view() && holdings.check(it).is_err()) {
+        // They are opened with the first collection.
+        for view in definitions.iter().filter(|it| it.is_view() && self.opened == 0 && holdings.check(it).is_err()) {
             if replaces {
                 view.drop(client)?;
             }
             view.create_as_it_was(client).with_context(|| format!("cannot create {}", view.namespace()))?;
         }
+        let progress = LoadProgress::none(&loaded.run);
+        progress.note_renames(client, Renames::Begun)?;
         left.iter()
             .try_for_each(|(part, real)| part.rename(client, real, replaces || closes).with_context(|| what(real)))?;
+        progress.note_renames(client, Renames::Ended)?;
         // A restore that this one overtook may have closed names until now, and have been killed.
         client.only_while(STAGING, vec![loaded.marker().name], |client| reopen_all_but(client, &BTreeSet::new()))
     }
@@ -519,6 +595,10 @@ impl<'a> Restore<'a> {
         parts.filter(|part| !part.real.is_view())
     }
 
+    fn parts_left(&self, run: &str) -> impl Iterator<Item = Part<'a>> + use<'a> {
+        self.parts(run).skip(self.opened)
+    }
+
     fn definitions(&self) -> Vec<Definition> {
         self.manifest.collections.iter().map(|collection| collection.definition()).collect()
     }
@@ -537,6 +617,22 @@ impl<'a> Restore<'a> {
             [&self.sums.0[MANIFEST]].into_iter().chain(&self.args.collection).chain(&self.args.rename).cloned();
         let names = chosen.reduce(|all, next| hex(digest::digest(&SHA256, (all + &next).as_bytes()).as_ref()));
         names.unwrap_or_default()[..16].to_owned()
+    }
+}
+
+impl Part<'_> {
+    fn create(&self, client: &mut Client, zone_ranges: &ZoneRanges) -> Result<()> {
+        let Self { real, staged, collection } = self;
+        let ranges = zone_ranges.get(&real.namespace()).map_or(&[][..], Vec::as_slice);
+        let is_zoned = !ranges.is_empty() && real.shard_key.is_some();
+        (staged.create_as_it_was(client))
+            .and_then(|()| staged.set_zone_ranges(client, ranges))
+            .and_then(|()| staged.shard_without_index(client))
+            .and_then(|()| staged.secondary_indexes().try_for_each(|index| staged.create_index(client, index)))
+            .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
+            .and_then(|()| if collection.no_balance { staged.turn_balancing_off(client) } else { Ok(()) })
+            .and_then(|()| if is_zoned { staged.check_in_zones(client) } else { Ok(()) })
+            .with_context(|| format!("cannot create {}", real.namespace()))
     }
 }
 

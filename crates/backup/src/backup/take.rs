@@ -12,6 +12,7 @@ use waybill_client::Deployment;
 use super::archive::{FollowArgs, Pace};
 use super::checksums::Sums;
 use super::file_writer::{DATA, FileWriter};
+use super::losses::Losses;
 use super::manifest::{Collection, MANIFEST, Manifest};
 use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
@@ -61,9 +62,10 @@ impl BackupArgs {
         let is_empty = fs::read_dir(&self.out).map_or(!self.out.exists(), |mut entries| entries.next().is_none());
         ensure!(is_empty, "{} is not an empty directory, and a backup overwrites nothing", self.out.display());
         let deployment = self.target.connect_patiently()?;
-        let mut attempt = 1;
+        let (losses, mut attempt) =
+            (Losses::fetch(&mut Client::new(&deployment, 0)?).context("no backup was made")?, 1);
         let (manifest, refusal) = loop {
-            match self.take(&deployment) {
+            match self.take(&deployment, &losses) {
                 Err(error) if attempt < ATTEMPTS && code_of(&error) == Some(SNAPSHOT_UNAVAILABLE) => {
                     eprintln!("{error:#}\nStarting again, at a later time.");
                     let _ = fs::remove_dir_all(self.out.join(DATA));
@@ -86,13 +88,15 @@ impl BackupArgs {
     }
 
     /// Also gives whatever a restore would refuse. Such a backup is kept, since it is still far better than none.
-    fn take(&self, deployment: &Deployment) -> Result<(Manifest, Option<anyhow::Error>)> {
+    fn take(&self, deployment: &Deployment, losses: &Losses) -> Result<(Manifest, Option<anyhow::Error>)> {
         let mut client = Client::new(deployment, 0)?;
         create_directory(&self.out, 0o700)?;
         let mut outcomes = FileWriter::create(&self.out, OUTCOMES.to_owned())?;
         let mut read_all = || {
             list_outcomes(&mut client, None, |page| outcomes.extend(page))?;
             let (time, date) = pick_time(&mut client)?;
+            // A later loss fails the reads instead, unless they have all that the group held.
+            losses.check_none_since(&mut client)?;
             holding(deployment, time, || {
                 // At once, since whatever commits between the two listings is left in doubt.
                 list_outcomes(&mut client, Some(time), |page| outcomes.extend(page))?;

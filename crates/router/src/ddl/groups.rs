@@ -26,19 +26,22 @@ pub struct GroupInfo {
     /// It is given no data yet, but the cluster already needs it.
     pub joining: bool,
     pub key_zones: Vec<String>,
+    /// How often its loss has been accepted.
+    pub losses: u32,
 }
 
 impl Operation {
     /// All but the catalog's.
     pub async fn list_groups(&mut self) -> Result<Vec<GroupInfo>> {
         perform!(self, async {
-            let info = |GroupEntry { id, addresses, standing, joining, key_zones, .. }| GroupInfo {
+            let info = |GroupEntry { id, addresses, standing, joining, key_zones, losses, .. }| GroupInfo {
                 id,
                 name: GroupEntry::name_of(id),
                 addresses,
                 draining: standing != Standing::Active,
                 joining,
                 key_zones: key_zones.into_iter().collect(),
+                losses,
             };
             Ok(self.worker.load_groups().await?.into_iter().map(info).collect())
         })

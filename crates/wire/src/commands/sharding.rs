@@ -44,8 +44,15 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let shards = config::shards(operation).await?;
     call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
-    let mut joining = operation.list_groups().await?;
-    joining.retain(|group| group.joining);
+    let groups = operation.list_groups().await?;
+    let mut losses = RawDocumentBuf::new();
+    for group in groups.iter().filter(|group| group.losses > 0) {
+        losses.append(bson::raw::CString::try_from(group.name.as_str()).map_err(Error::from)?, i64::from(group.losses));
+    }
+    if !losses.is_empty() {
+        call.reply.document("losses", losses.as_bytes());
+    }
+    let joining = Vec::from_iter(groups.iter().filter(|group| group.joining));
     if !joining.is_empty() {
         call.reply.array("joining", joining.iter().map(|group| group.name.as_str()), Writer::string);
     }
