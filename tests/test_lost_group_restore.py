@@ -1,10 +1,14 @@
 """Backups and restores that meet the loss of a group lose nothing in silence, and bring back nothing that was seen deleted."""
 
 import contextlib
+import os
+import shutil
+from pathlib import Path
 
 import pytest
-from harness import ids
-from test_runbooks import laid_out, losing, own  # noqa: F401
+from harness import eventually, ids
+from test_identity import by_hand, members
+from test_runbooks import accept_loss, laid_out, losing, move, own  # noqa: F401
 from tools import relay, waybill
 
 # ruff: noqa: F811
@@ -48,3 +52,98 @@ def test_a_restore_across_a_loss_fails_and_says_how_to_make_it_good(own, tmp_pat
         assert "--lost-group g1 --collection freight.crates" in said and crates.count_documents({}) < 20
         repair(cluster, tmp_path, "--collection", "freight.crates")
         assert sorted(ids(crates.find())) == list(range(20))
+
+
+def test_a_repair_names_what_may_be_lost_and_doubles_nothing(own, tmp_path):
+    cluster, client = own
+    freight, caseless = client.freight, {"locale": "en", "strength": 2}
+    pallets = laid_out(client, "pallets", "site", ["g0", "g1"])
+    pallets.insert_many({"_id": id, "site": site} for id, site in [("twin", 11), ("moved in", 1), ("moved on", 2), ("plain", 12)])
+    freight.late.insert_many({"_id": id} for id in (1, 11))
+    for name in "accounts", "owners":
+        freight.create_collection(name, collation=caseless).insert_many({"_id": id, "site": 11} for id in ("ada", "bob"))
+    client.admin.command("moveCollection", "freight.accounts", toShard="g1")
+    client.admin.command("shardCollection", "freight.owners", key={"site": 1}, collation={"locale": "simple"})
+    for low, group in (0, "g0"), (10, "g1"):
+        move(client, freight.owners, low, low + 10, group)
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+
+    pallets.insert_one({"_id": "twin", "site": 3})
+    for old, new in (1, 13), (2, 4):
+        pallets.update_one({"site": old}, {"$set": {"site": new}})
+    freight.late.update_many({}, [{"$set": {"site": "$_id"}}])
+    laid_out(client, "late", "site", ["g0", "g1"])
+    with losing(cluster, client, "g1"):
+        for name in "accounts", "owners":
+            freight[name].insert_one({"_id": "ADA", "site": 1})
+        said = repair(cluster, tmp_path, succeeds=False)
+        named = {line.split(":")[0].removeprefix("freight.") for line in said.splitlines() if ", _id " in line}
+        assert named == {'pallets, _id "twin"', 'pallets, _id "moved in"', "late, _id 11", 'owners, _id "ada"'}
+        assert sorted(pallets.distinct("site")) == [3, 4, 12]
+        assert [sorted(ids(freight[name].find())) for name in ("accounts", "owners")] == [["ADA", "bob"]] * 2
+        assert "Restored 0 documents" in repair(cluster, tmp_path)
+
+
+def test_a_repair_undoes_no_deletion_since_the_loss_even_while_it_runs(own, tmp_path):
+    cluster, client = own
+    pallets, scans = laid_out(client, "pallets", "site", ["g0", "g1"]), client.freight.scans
+    pallets.insert_many({"_id": id, "site": 11} for id in ("untouched", "moved", "rewritten"))
+    scans.insert_many({"_id": id} for id in range(5000))
+    client.admin.command("moveCollection", scans.full_name, toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    pallets.update_one({"_id": "moved", "site": 11}, {"$set": {"site": 1}})
+    meddled = []
+
+    def meddle(_name, command, _frame):
+        if command.get("insert") == "scans" and not meddled:
+            meddled.append(scans.delete_one({"_id": scans.insert_one({"_id": 4999}).inserted_id}))
+
+    with losing(cluster, client, "g1"), relay(cluster, meddle) as uri:
+        pallets.insert_one({"_id": "rewritten", "site": 11})
+        assert pallets.delete_many({}).deleted_count == 2
+        said = waybill("restore", "--uri", uri, "--from", tmp_path, "--lost-group", "g1", succeeds=False)
+        assert '_id "moved"' in said and "1 item was left out" in said
+        assert ids(pallets.find()) == ["untouched"] and sorted(ids(scans.find())) == list(range(4999))
+        assert not client.admin.command("changeStreamStatus")["consumers"]
+
+
+def test_a_repair_says_so_if_deletions_have_passed_out_of_the_history(own, tmp_path):
+    cluster, client = own
+    crates = laid_out(client, "crates", "_id", ["g0", "g1"])
+    for id, day in (11, "monday"), (12, "tuesday"):
+        crates.insert_one({"_id": id})
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / day)
+    with losing(cluster, client, "g1"):
+        client.admin.command("configureChangeStreams", retentionMiB=1, alwaysOn=True)
+        accepted_by = client.admin.command("holdSnapshot")["atClusterTime"]
+
+        def is_forgotten():
+            client.freight.filler.insert_one({"bytes": os.urandom(200_000)})
+            return client.admin.command("changeStreamStatus")["completeFrom"] > accepted_by
+
+        eventually(is_forgotten, "the cluster has let go of the changes")
+        assert "not all deletions" in repair(cluster, tmp_path / "monday", succeeds=False)
+        assert crates.delete_one({"_id": 11}).deleted_count == 1
+        assert "from another backup" in repair(cluster, tmp_path / "tuesday", succeeds=False)
+        assert not ids(crates.find())
+
+
+def test_a_repair_leaves_an_earlier_loss_alone_once_that_is_made_good(own, tmp_path):
+    cluster, client = own
+    crates, docks = (laid_out(client, name, "_id", ["g0", "g1"]) for name in ("crates", "docks"))
+    for collection in crates, docks:
+        collection.insert_many({"_id": id} for id in (11, 12))
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "monday")
+    crates.delete_one({"_id": 11})
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "tuesday")
+    nodes = members(cluster, "g1")
+    commands = [Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1] for node in nodes]
+    with losing(cluster, client, "g1"):
+        repair(cluster, tmp_path / "tuesday")
+        move(client, crates, 10, 20, "g0")
+    for node in nodes:
+        shutil.rmtree(node["data_dir"])
+    with by_hand([[word for word in words if word != "--new-group"] + ["--new-group"] for words in commands]):
+        accept_loss(client, "g1")
+        repair(cluster, tmp_path / "monday")
+        assert ids(crates.find()) == [12] and sorted(ids(docks.find())) == [11, 12]

@@ -36,11 +36,8 @@ def follow(commands, cluster, directory):
     return done.stdout + done.stderr
 
 
-@contextlib.contextmanager
-def losing(cluster, client, group):
-    """Step 4 of the runbook for a group with no primary, as far as the restore."""
+def accept_loss(client, group):
     (host,) = (entry["host"] for entry in client.admin.command("listShards")["shards"] if entry["_id"] == group)
-    cluster.expects_dead |= {node["name"] for node in members(cluster, group)}
 
     def is_refused():
         try:
@@ -48,9 +45,16 @@ def losing(cluster, client, group):
         except OperationFailure as error:
             return "acceptDataLoss" in str(error)
 
+    eventually(is_refused, "the router has met the new nodes")
+    client.admin.command("addShard", host, acceptDataLoss=True)
+
+
+@contextlib.contextmanager
+def losing(cluster, client, group):
+    """Step 4 of the runbook for a group with no primary, as far as the restore."""
+    cluster.expects_dead |= {node["name"] for node in members(cluster, group)}
     with form_again(cluster, group):
-        eventually(is_refused, "the router has met the new nodes")
-        client.admin.command("addShard", host, acceptDataLoss=True)
+        accept_loss(client, group)
         yield
 
 

@@ -33,8 +33,8 @@ mod write;
 
 pub use access::{Access, Account, Asker};
 pub use admin::{
-    Admin, Extent, GroupPlan, GroupSize, GroupSurvey, LastBackup, Measured, MemberSurvey, Obedience, SnapshotListing,
-    SnapshotPage, Validation,
+    Admin, DeletionsPage, Extent, GroupPlan, GroupSize, GroupSurvey, LastBackup, Measured, MemberSurvey, Obedience,
+    SnapshotListing, SnapshotPage, Validation,
 };
 pub use changes::{ChangeSettings, Changes, FullDocument, Presentation, ResumeToken, Watched};
 pub use commit::{Coordinator, HoldPoint, RecoveryToken, Sought, Status};

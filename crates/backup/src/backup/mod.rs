@@ -10,7 +10,6 @@
 mod archive;
 mod checksums;
 mod comparison;
-mod file_progress;
 mod file_writer;
 mod loading;
 mod losses;
@@ -22,6 +21,7 @@ mod opening;
 mod outcomes;
 mod rehearsal;
 mod restore;
+mod shard_keys;
 mod share;
 mod snapshot;
 mod take;

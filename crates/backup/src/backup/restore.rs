@@ -24,7 +24,7 @@ use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::loading::{Digests, FileToLoad, LoadProgress, Loader};
 use super::losses::Losses;
-use super::lost_group::Repair;
+use super::lost_group::{Repair, Tally};
 use super::manifest::{Balancer, Collection, MANIFEST, Manifest, plain};
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
@@ -190,8 +190,17 @@ impl RestoreArgs {
         if !self.lost_group.is_empty() {
             let (goes_by_name, progress) = (!self.collection.is_empty(), Progress::new(0, self.mib_per_s));
             let (deployment, directory, sums, manifest) = (&deployment, &self.from, &sums, &manifest);
-            return Repair { deployment, directory, sums, manifest, goes_by_name, jobs: self.jobs, progress }
-                .run(&self.lost_group);
+            return Repair {
+                deployment,
+                directory,
+                sums,
+                manifest,
+                goes_by_name,
+                jobs: self.jobs,
+                progress,
+                tally: Tally::default(),
+            }
+            .run(&self.lost_group);
         }
         let client = Client::new(&deployment, 0)?;
         let (opened, losses) = Default::default();

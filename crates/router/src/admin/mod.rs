@@ -4,6 +4,7 @@
 //! would send, so it is as safe under faults as those are. Nothing before this folder depends on it.
 
 mod bulletin;
+mod deletions;
 mod directives;
 mod expiry;
 mod figures;
@@ -18,6 +19,7 @@ use std::sync::Mutex;
 
 use waybill_protocol::{CollectionId, Directives, Instant};
 
+pub use self::deletions::DeletionsPage;
 pub use self::directives::Obedience;
 use self::expiry::StoppedExpiry;
 pub use self::figures::{Extent, Measured};

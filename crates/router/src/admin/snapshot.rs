@@ -221,7 +221,7 @@ impl Operation {
     }
 
     /// A commit's time is the latest of its groups' clocks, so the latest of all clocks covers every commit.
-    async fn latest_time(&self) -> Result<Timestamp, Cause> {
+    pub(super) async fn latest_time(&self) -> Result<Timestamp, Cause> {
         let fresh = ReadTime::Fresh { floor: self.worker.floor() };
         let groups = self.worker.load_groups().await?;
         try_join_all(groups.iter().map(|group| self.read_nothing(group.id, fresh))).await?;

@@ -25,15 +25,27 @@ impl Changes {
     /// Gives the history that all groups have, and the most bytes that any keeps. Afterwards this router's clock is above every
     /// write that had been acknowledged.
     pub(crate) async fn record_everywhere(&self) -> Result<ChangeHistory, Cause> {
+        self.record_in_all_but(|_| false).await
+    }
+
+    /// Names a consumer, and does without any group that has been lost too. Gives the time from which the others have every change.
+    pub(crate) async fn hold_changes_after_loss(&self, consumer: &str) -> Result<Timestamp, Cause> {
+        let now = self.tick();
+        self.store_change_settings(|settings| _ = settings.consumers.entry(consumer.to_owned()).or_insert(now)).await?;
+        Ok(self.record_in_all_but(|group| self.is_usurped(group)).await?.complete_from)
+    }
+
+    async fn record_in_all_but(&self, is_excused: impl Fn(GroupId) -> bool) -> Result<ChangeHistory, Cause> {
         let retention = self.load_change_settings().await?.retention();
         let mut all = self.record_in(GroupId::CATALOG, retention).await?;
         let groups = self.load_groups().await?;
+        let asked = groups.iter().filter(|group| !is_excused(group.id));
         let mut histories: FuturesUnordered<_> =
-            groups.iter().map(async |group| (group.id, self.record_in(group.id, retention).await)).collect();
+            asked.map(async |group| (group.id, self.record_in(group.id, retention).await)).collect();
         while let Some((group, history)) = histories.next().await {
             match history {
                 Ok(own) => all = all.and(own),
-                Err(_) if self.directory().is_removed(group) => {}
+                Err(_) if self.directory().is_removed(group) || is_excused(group) => {}
                 Err(cause) => return Err(cause),
             }
         }

@@ -98,6 +98,17 @@ impl Changes {
 
     /// The groups are told afterwards. If that fails, they are told when a stream next opens.
     pub(crate) async fn alter_change_settings(&self, alter: impl Fn(&mut ChangeSettings)) -> Result<(), Cause> {
+        let stored = self.store_change_settings(alter).await?;
+        if stored.is_always_on || !stored.consumers.is_empty() || self.is_recording().await? {
+            self.record_everywhere().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn store_change_settings(
+        &self,
+        alter: impl Fn(&mut ChangeSettings),
+    ) -> Result<ChangeSettings, Cause> {
         loop {
             let mut next = self.load_change_settings().await?;
             let filter = rawdoc! { "_id": ID, "revision": next.revision };
@@ -110,10 +121,7 @@ impl Changes {
                 _ => self.replace_in_catalog(Settings, filter, next.to_document()).await?,
             };
             if is_stored {
-                if self.should_record(&next).await? {
-                    self.record_everywhere().await?;
-                }
-                return Ok(());
+                return Ok(next);
             }
         }
     }

@@ -5,6 +5,11 @@
 //!
 //! The layouts are read twice. Before the successor is listed, it cannot have given a range away. While it is joining, it
 //! has been given none, but each handover to its predecessor has been settled.
+//!
+//! Nor may a restore bring back what has been deleted since. So from the successor's joining until that restore, every group
+//! keeps its changes for the consumer `lost-GROUP`.
+
+use std::collections::BTreeMap;
 
 use bson::oid::ObjectId;
 use bson::raw::CString;
@@ -12,13 +17,14 @@ use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::{Collections, Counters};
 use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document};
+use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
 
 use super::Ddl;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
 const PREFIX: &str = "lost.";
+const KEPT: &str = "deletionsKept";
 
 /// One loss of one group, as it touched one collection.
 #[derive(Debug)]
@@ -29,6 +35,8 @@ pub struct Loss {
     pub shard_key: Option<Document>,
     /// Its `_id`, the `time` of the loss, `LostRanges` as `before` or `after` or both, and any restore's `progress`.
     pub record: Document,
+    /// Deletions have been kept since then. Absent if format 30 accepted the loss.
+    pub kept_from: Option<Timestamp>,
 }
 
 impl Operation {
@@ -43,15 +51,18 @@ impl Operation {
             }
             // A successor may since have been removed.
             let accepted = i64::from(listed.map_or(u32::MAX, |it| it.losses));
-            let ids = rawdoc! { "$gt": format!("{PREFIX}{group}."), "$lt": format!("{PREFIX}{group}/") };
-            let records =
-                self.worker.read_catalog(Counters, rawdoc! { "_id": ids, "loss": { "$lte": accepted } }).await?;
+            let records = self
+                .worker
+                .read_catalog(Counters, rawdoc! { "_id": ids_of_records(group), "loss": { "$lte": accepted } })
+                .await?;
             let (entries, mut losses) = (Ddl::of(&self.worker).list_entries(None).await?, Vec::new());
+            let kept = Ddl::of(&self.worker).deletions_kept_from().await?;
             for record in records {
                 let collection = trusted(&record).get_i64("collection")?;
                 if let Some(entry) = entries.iter().find(|it| i64::from(it.id.0) == collection && !it.is_temporary) {
                     let (namespace, shard_key) = (entry.namespace.clone(), entry.layout.shard_key.clone());
-                    losses.push(Loss { id: entry.id, namespace, shard_key, record });
+                    let kept_from = kept.get(&(id, trusted(&record).get_i64("loss")?)).copied();
+                    losses.push(Loss { id: entry.id, namespace, shard_key, record, kept_from });
                 }
             }
             Ok(losses)
@@ -69,6 +80,11 @@ impl Operation {
                 && self.worker.replace_in_catalog(Counters, rawdoc! { "_id": record }, raise).await?;
             is_noted.then_some(()).ok_or_else(|| Cause::new(Code::BadValue, "no such loss is on record"))
         })
+    }
+
+    /// For a group whose every loss has been made good.
+    pub async fn release_deletions(&mut self, group: &str) -> Result<()> {
+        self.configure_change_streams(|settings| _ = settings.consumers.remove(&consumer_for(group))).await
     }
 
     /// The same through renames, and different for every other collection of any cluster: `CLUSTER.ID`.
@@ -104,6 +120,36 @@ impl Ddl {
         self.record_ranges(joining, joining.losses, |ranges| rawdoc! { "after": ranges }).await
     }
 
+    /// For a joining group's entry, once its predecessor's ranges are on record.
+    pub(super) async fn keep_deletions(&self, joining: &GroupEntry) -> Result<(), Cause> {
+        let (name, loss) = (GroupEntry::name_of(joining.id), i64::from(joining.losses));
+        if loss == 0 {
+            return Ok(());
+        }
+        let records = rawdoc! { "_id": ids_of_records(&name), "loss": loss };
+        let complete_from = match self.read_catalog_page(Counters, records, 1).await?.is_empty() {
+            true => Timestamp::ZERO,
+            false => self.hold_changes_after_loss(&consumer_for(&name)).await?,
+        };
+        let note = rawdoc! {
+            "_id": format!("{KEPT}.{name}.{loss}"),
+            "group": i64::from(joining.id.0),
+            "loss": loss,
+            "from": complete_from.max(self.tick()).0.cast_signed(),
+        };
+        self.insert_in_catalog(Counters, note).await.map(drop)
+    }
+
+    /// By each group, and the number of its loss.
+    pub(crate) async fn deletions_kept_from(&self) -> Result<BTreeMap<(GroupId, i64), Timestamp>, Cause> {
+        let read = |note: &Document| {
+            let [group, loss, from] = ["group", "loss", "from"].map(|name| trusted(note).get_i64(name));
+            Ok(((GroupId(group? as u32), loss?), Timestamp(from?.cast_unsigned())))
+        };
+        let notes = rawdoc! { "_id": { "$gt": format!("{KEPT}."), "$lt": format!("{KEPT}/") } };
+        self.read_catalog(Counters, notes).await?.iter().map(read).collect()
+    }
+
     async fn record_ranges(
         &self,
         group: &GroupEntry,
@@ -129,4 +175,12 @@ impl Ddl {
         };
         self.walk_catalog(Collections, rawdoc! { "stage": { "$ne": "dropped" } }, record).await
     }
+}
+
+fn ids_of_records(group: &str) -> RawDocumentBuf {
+    rawdoc! { "$gt": format!("{PREFIX}{group}."), "$lt": format!("{PREFIX}{group}/") }
+}
+
+fn consumer_for(group: &str) -> String {
+    format!("lost-{group}")
 }

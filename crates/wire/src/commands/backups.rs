@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
-use waybill_catalog::{STAGING_DATABASE, database_of};
+use waybill_catalog::{Action, STAGING_DATABASE, database_of};
 use waybill_document::{Code, Error, trusted};
 use waybill_router::{CollectionInfo, Operation, Permit, Result, SnapshotPage};
 
@@ -196,6 +196,12 @@ pub(super) async fn list_losses(call: &mut Call<'_>, operation: &mut Operation) 
         let mut entry = trusted(&loss.record).to_owned();
         entry.append(cstr!("ns"), loss.namespace);
         entry.append(cstr!("identity"), operation.identity_of(loss.id)?);
+        if let Some(time) = loss.kept_from {
+            entry.append(
+                cstr!("deletionsKeptFrom"),
+                bson::Timestamp { time: time.seconds(), increment: time.increment() },
+            );
+        }
         loss.shard_key.iter().for_each(|key| entry.append(cstr!("key"), trusted(key)));
         entries.push(entry)?;
     }
@@ -211,6 +217,24 @@ pub(super) async fn note_loss_restored(call: &mut Call<'_>, operation: &mut Oper
     let (file, documents) = (call.arguments.required("file")?, call.arguments.required("documents")?);
     call.finish_arguments()?;
     operation.note_loss_restored(record, file, documents).await
+}
+
+/// `{listDeletions: TIME}` gives a page of the later deletions that any group has on record. `resume` goes on, however much later.
+pub(super) async fn list_deletions(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.require(|user| user.may_on_any_database(Action::Read))?;
+    let (after, resume) = (call.subject()?, take_resume(call)?);
+    let page = operation.list_deletions(after, resume).await?;
+    call.reply.array("documents", page.deletions.iter().map(|it| it.as_bytes()), Writer::document);
+    call.reply.binary("resume", &page.resume).timestamp("askedAt", page.asked_at);
+    call.reply.timestamp("readUntil", page.read_until).timestamp("missingUntil", page.missing_until);
+    Ok(())
+}
+
+/// `{releaseDeletions: "g1"}` lets go of the changes that have been kept since that group was lost.
+pub(super) async fn release_deletions(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let group = call.subject()?;
+    call.finish_arguments()?;
+    operation.release_deletions(group).await
 }
 
 /// It is the last argument.

@@ -182,6 +182,8 @@ commands! {
     "restoreBalancer": Other, admin, operation(backups::restore_balancer);
     "listLosses": Other, admin, operation(backups::list_losses);
     "noteLossRestored": Other, admin, operation(backups::note_loss_restored);
+    "listDeletions": Other, admin, operation(backups::list_deletions);
+    "releaseDeletions": Other, admin, operation(backups::release_deletions);
     "getPermit": Other, any, operation(backups::get_permit);
 
     "hello": Handshake, any, direct(handshake::hello);

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use bson::{Document, RawBsonRef, RawDocument};
-use waybill_document::{field, key, show};
+use bson::{Document, RawDocument};
+use waybill_document::{field, show};
 
 use super::buckets::{each_in_order, hash_of_id, hashes_in};
 use super::catalog::{self, collections_at, users_and_roles_at};
@@ -23,6 +23,7 @@ use crate::backup::file_writer::{DATA, FileWriter};
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
+use crate::backup::shard_keys::{key_of_document, key_of_event};
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, check_open};
 use crate::definition::{Definition, STAGING};
@@ -188,8 +189,10 @@ impl Twins {
 
     fn apply(&mut self, event: &RawDocument, key: &RawDocument, shard_key: Option<&Document>) -> Result<()> {
         // A change from before the collection was sharded lacks the shard key, but there were no twins then.
-        let is_meant =
-            |it: &Version| self.0.len() == 1 || shard_key.is_some_and(|paths| has_key(&it.document, key, paths));
+        let is_meant = |it: &Version| {
+            self.0.len() == 1
+                || shard_key.is_some_and(|paths| key_of_document(&it.document, paths) == key_of_event(key, paths))
+        };
         match (event.get_str("operationType")?, self.0.iter().position(is_meant)) {
             ("insert", _) => self.add(event.get_document("fullDocument")?),
             ("replace", Some(place)) => self.0[place] = Version::of(event.get_document("fullDocument")?),
@@ -206,16 +209,4 @@ impl Twins {
         documents.sort_by_key(|it| it.as_bytes());
         documents
     }
-}
-
-/// A missing field counts as null, as it does in a shard key.
-fn has_key(document: &RawDocument, document_key: &RawDocument, shard_key: &Document) -> bool {
-    let encoded = |value: Option<RawBsonRef>| {
-        let mut bytes = Vec::new();
-        key::encode(value.unwrap_or(RawBsonRef::Null), &mut bytes).ok().map(|()| bytes)
-    };
-    shard_key.keys().all(|path| {
-        let found = path.split('.').try_fold(document.into(), |it: RawBsonRef, name| field(it.as_document()?, name));
-        encoded(found) == encoded(field(document_key, path))
-    })
 }

@@ -9,9 +9,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use bson::{RawDocument, rawdoc};
 
-use crate::client::{ADMIN, Client};
+use super::loss::Loss;
+use crate::client::Client;
 
 const REFUSED: u64 = 1;
 const SETTLED: u64 = 2;
@@ -19,7 +19,7 @@ const SETTLED: u64 = 2;
 const REFUSALS_MAX: usize = 200;
 
 pub(super) struct FileProgress<'a> {
-    record: &'a RawDocument,
+    loss: &'a Loss,
     file: String,
     done: u64,
     /// By their places in the file.
@@ -30,9 +30,9 @@ pub(super) struct FileProgress<'a> {
 }
 
 impl<'a> FileProgress<'a> {
-    pub(super) fn read(record: &'a RawDocument, file: String) -> Self {
+    pub(super) fn read(loss: &'a Loss, file: String) -> Self {
         let (mut done, mut refused, mut listed) = (0, BTreeSet::new(), 0);
-        for (name, count) in record.get_document("progress").into_iter().flatten().flatten() {
+        for (name, count) in loss.progress.iter().flatten() {
             let count = count.as_i64().unwrap_or(0) as u64;
             match name.as_str().split_once('-') {
                 None if name.as_str() == file => done = count,
@@ -43,7 +43,7 @@ impl<'a> FileProgress<'a> {
                 _ => {}
             }
         }
-        Self { record, file, done, refused, listed, has_overflowed: false }
+        Self { loss, file, done, refused, listed, has_overflowed: false }
     }
 
     pub(super) fn is_finished(&self, documents: u64) -> bool {
@@ -62,10 +62,7 @@ impl<'a> FileProgress<'a> {
         refused: &BTreeSet<u64>,
         done: u64,
     ) -> Result<()> {
-        let mut raise = |name: &str, count: u64| {
-            let record = self.record.get_str("_id")?;
-            client.run(ADMIN, &rawdoc! {"noteLossRestored": record, "file": name, "documents": count as i64}).map(drop)
-        };
+        let mut raise = |name: &str, count: u64| self.loss.raise(client, name, count);
         for place in tried.iter().filter(|place| refused.contains(place) != self.refused.contains(place)) {
             if !refused.contains(place) {
                 raise(&format!("{}-{place}", self.file), SETTLED)?;

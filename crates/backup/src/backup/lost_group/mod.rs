@@ -1,0 +1,359 @@
+//! `waybill restore --lost-group`: putting back the documents of the ranges that went with a group.
+//!
+//! Invariant: it only inserts, and only documents whose keys the group owned when it was lost, whose `_id` nothing has taken
+//! since, and which no group that is left has seen deleted. Any other that may have gone with the group is named, and fails the
+//! command. The cluster remembers how far it has come, so a second run does only what the first has left.
+
+mod deletions;
+mod file_progress;
+mod loss;
+mod namesakes;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use bson::{RawBsonRef, RawDocument, Timestamp, rawdoc};
+use parking_lot::Mutex;
+use waybill_client::Deployment;
+use waybill_document::{field, show};
+
+use self::deletions::Deletions;
+use self::file_progress::FileProgress;
+use self::loss::{Loss, REPAIRED};
+use self::namesakes::Verdict;
+use self::survey::Survey;
+use super::checksums::Sums;
+use super::loading::AS_STORED;
+use super::losses::{Losses, list_losses};
+use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::verify::read_file;
+use crate::client::{ADMIN, Batch, Client};
+use crate::problems::Problems;
+use crate::progress::Progress;
+use crate::threads::{Failure, share};
+
+const PARTIAL: &str = "\
+Those ranges are as of the backup, and all others are up to date. So a transaction across groups since the backup is now
+PARTIAL: its writes to those ranges are gone, and its others remain. Documents that were deleted from them between the
+backup and the loss are back, and those that were inserted into them are MISSING. Check whatever must agree across documents.";
+const HOW_TO_LOOK: &str =
+    "to see the backup's copy of a document that is named above, restore with --collection and --rename";
+/// Of a sum, in a loss's progress.
+const KEY_DIGITS: usize = 16;
+
+pub(super) struct Repair<'a> {
+    pub(super) deployment: &'a Deployment,
+    pub(super) directory: &'a Path,
+    pub(super) sums: &'a Sums,
+    pub(super) manifest: &'a Manifest,
+    /// The operator has named the collections, so one that has been replaced is restored all the same.
+    pub(super) goes_by_name: bool,
+    pub(super) jobs: u16,
+    pub(super) progress: Progress,
+    pub(super) tally: Tally,
+}
+
+/// The documents that are not put back.
+#[derive(Default)]
+pub(super) struct Tally {
+    kept: AtomicU64,
+    deleted: AtomicU64,
+    problems: Problems,
+}
+
+impl<'a> Repair<'a> {
+    pub(super) fn run(&self, groups: &[String]) -> Result<()> {
+        let client = &mut Client::new(self.deployment, 0)?;
+        let (counts, losses) = self.find_losses(client, groups).context("nothing was changed")?;
+        let plan = self.plan(groups, &counts, &losses);
+        let mut deletions = Deletions::new(self.time(), plan.iter().map(|(loss, _)| loss.collection));
+        deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
+        let (deletions, mut finished) = (Mutex::new(deletions), Vec::new());
+        self.progress.show_during("Restoring", || {
+            plan.iter().try_for_each(|&(loss, collection)| {
+                let unfinished = || format!("{} is UNFINISHED; run the restore again to finish it", loss.namespace());
+                let is_finished = self.repair(loss, &losses, collection, &deletions).with_context(unfinished)?;
+                finished.extend(is_finished.then_some(loss));
+                anyhow::Ok(())
+            })
+        })?;
+        counts.check_none_since(client).context("the restore is UNFINISHED; run it again, for that group too")?;
+        groups.iter().try_for_each(|group| self.release_deletions(client, group, &losses, &finished))?;
+        println!(
+            "Restored {} documents to the ranges that {} lost, as of {}. {} others were there already, and are left as they are. \
+             {} have been deleted since, and stay so.",
+            self.progress.documents(),
+            groups.join(" and "),
+            self.manifest.date(),
+            self.tally.kept.load(Relaxed),
+            self.tally.deleted.load(Relaxed),
+        );
+        println!("{PARTIAL}");
+        self.tally.problems.verdict().context(HOW_TO_LOOK)
+    }
+
+    /// Every group's since the backup. Each of `groups` must have one.
+    fn find_losses(&self, client: &mut Client, groups: &[String]) -> Result<(Losses, Vec<Loss>)> {
+        let (counts, mut losses) = (Losses::fetch(client)?, Vec::new());
+        for group in BTreeSet::from_iter(groups.iter().chain(counts.0.keys())) {
+            let (records, is_named) = (list_losses(client, group)?, groups.contains(group));
+            ensure!(
+                !is_named || !records.is_empty(),
+                "the cluster has no record that {group} lost any range of its collections"
+            );
+            let mut own = records.iter().map(|record| Loss::read(group, record)).collect::<Result<Vec<_>>>()?;
+            own.retain(|loss| loss.time > self.time());
+            ensure!(!is_named || !own.is_empty(), "this backup was taken after {group} was lost: use an earlier one");
+            losses.append(&mut own);
+        }
+        Ok((counts, losses))
+    }
+
+    /// A group's latest loss may be made good again, from a better backup. An earlier one is over once it has been repaired.
+    fn plan<'b>(&self, groups: &[String], counts: &Losses, losses: &'b [Loss]) -> Vec<(&'b Loss, &'a Collection)> {
+        let is_over = |loss: &Loss| loss.number < counts.of(&loss.group) && loss.is_marked(REPAIRED);
+        let living = BTreeSet::from_iter(losses.iter().map(|loss| loss.identity.clone()));
+        let wanted = losses.iter().filter(|loss| groups.contains(&loss.group) && !is_over(loss));
+        wanted.filter_map(|loss| Some((loss, self.source_of(loss, &living)?))).collect()
+    }
+
+    /// It follows a rename, and does not take a dropped collection for the one that now has its name. `living`
+    /// are identities that the cluster is known to have still.
+    fn source_of(&self, loss: &Loss, living: &BTreeSet<String>) -> Option<&'a Collection> {
+        let (collections, namespace) = (&self.manifest.collections, loss.namespace());
+        let namesake = collections.iter().find(|it| it.namespace() == namespace);
+        let namesake = namesake.filter(|it| it.identity.as_ref().is_none_or(|identity| !living.contains(identity)));
+        let same = collections.iter().find(|it| it.identity.as_ref() == Some(&loss.identity));
+        if self.goes_by_name {
+            return same.or(namesake);
+        }
+        let cluster = |identity: &str| identity.split('.').next().map(str::to_owned);
+        match (same, namesake) {
+            (Some(_), _) => return same,
+            (None, None) => eprintln!("warning: {namespace} is not in the backup, so its lost ranges stay empty"),
+            (None, Some(it)) if it.identity.as_deref().and_then(cluster) == cluster(&loss.identity) => self.tally.problems.report(
+                &namespace,
+                format_args!(
+                    "it has been dropped or replaced since the backup. If the backup's documents belong in it all the same, \
+                     run again with --collection {namespace}"
+                ),
+            ),
+            (None, Some(_)) => {
+                eprintln!("warning: the backup is an earlier release's or another cluster's, so {namespace} is found by its name");
+                return namesake;
+            }
+        }
+        None
+    }
+
+    /// Unless a later run may still have something to put back.
+    fn release_deletions(&self, client: &mut Client, group: &str, losses: &[Loss], finished: &[&Loss]) -> Result<()> {
+        let may_be_in_backup = |loss: &Loss| {
+            let is_it =
+                |it: &Collection| it.namespace() == loss.namespace() || it.identity.as_ref() == Some(&loss.identity);
+            self.goes_by_name || self.manifest.collections.iter().any(is_it)
+        };
+        let is_repaired = |loss: &Loss| loss.is_marked(REPAIRED) || finished.iter().any(|it| std::ptr::eq(*it, loss));
+        if losses.iter().filter(|loss| loss.group == group).all(|loss| is_repaired(loss) || !may_be_in_backup(loss)) {
+            client.run(ADMIN, &rawdoc! {"releaseDeletions": group})?;
+        }
+        Ok(())
+    }
+
+    /// Says whether nothing is left for a later run.
+    fn repair(
+        &self,
+        loss: &Loss,
+        losses: &[Loss],
+        collection: &Collection,
+        deletions: &Mutex<Deletions>,
+    ) -> Result<bool> {
+        let (named, namespace) = (format!("named_{}", self.key_of(MANIFEST)), loss.namespace());
+        let mut files = collection.files.clone();
+        files.retain(|file| !self.progress_of(loss, file).is_finished(file.documents));
+        if files.is_empty() && loss.is_marked(&named) && loss.is_marked(REPAIRED) {
+            return Ok(true);
+        }
+        if !files.is_empty()
+            && !self.goes_by_name
+            && !deletions.lock().cover(loss)
+            && self.has_other_files(loss, collection)
+        {
+            let problem = format!(
+                "loss {} of {} has been made good from another backup, and what was deleted since is not on record. To put this \
+                 one's documents back all the same, run again with --collection {namespace}",
+                loss.number, loss.group
+            );
+            self.tally.problems.report(&namespace, problem);
+            return Ok(false);
+        }
+        let client = &mut Client::new(self.deployment, 0)?;
+        client.begin_changes(&loss.database)?;
+        let survey = Survey::new(loss, losses, loss.check_name(client)?);
+        self.fill_in(&survey, collection, deletions)?;
+        let refused = self.for_each_file(&files, |client, file, failure| {
+            self.put_back(client, loss, file, &survey, deletions, failure)
+        })?;
+        if !loss.is_marked(&named) {
+            self.name_doubts(loss, collection, &survey, deletions.lock().cover(loss))?;
+            loss.raise(client, &named, 1)?;
+        }
+        let is_finished = refused.iter().all(|&count| count == 0);
+        if is_finished {
+            loss.raise(client, REPAIRED, 1)?;
+        }
+        Ok(is_finished)
+    }
+
+    fn has_other_files(&self, loss: &Loss, collection: &Collection) -> bool {
+        let own = BTreeSet::from_iter(collection.files.iter().map(|file| self.key_of(&file.path)));
+        loss.progress.iter().flatten().any(|(key, _)| key.len() == KEY_DIGITS && !own.contains(key.as_str()))
+    }
+
+    fn fill_in(&self, survey: &Survey, collection: &Collection, deletions: &Mutex<Deletions>) -> Result<()> {
+        if !survey.is_needed() {
+            return Ok(());
+        }
+        self.for_each_file(&collection.files, |client, file, failure| {
+            let look_up =
+                |batch: Batch, _: &[u64], _| failure.check().and_then(|()| survey.look_up(client, &batch.documents));
+            self.each_batch(file, |_, document| survey.concerns(document), look_up)?;
+            survey.learn_of_deletions(client, deletions)
+        })?;
+        self.each_document(collection, |document| survey.note_in_backup(document))
+    }
+
+    /// Gives how many were refused.
+    fn put_back(
+        &self,
+        client: &mut Client,
+        loss: &Loss,
+        file: &DataFile,
+        survey: &Survey,
+        deletions: &Mutex<Deletions>,
+        failure: &Failure,
+    ) -> Result<usize> {
+        client.join_changes(&loss.database)?;
+        let (earlier, mut progress, mut refusals) = (self.progress_of(loss, file), self.progress_of(loss, file), 0);
+        let is_left = |place, document: &RawDocument| earlier.is_left(place) && loss.took(document);
+        self.each_batch(file, is_left, |found, places, done| {
+            failure.check()?;
+            survey.learn_of_deletions(client, deletions)?;
+            let (mut batch, mut sent) = (Batch::default(), Vec::new());
+            for (document, &place) in found.documents.into_iter().zip(places) {
+                match survey.judge(&document)? {
+                    Verdict::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
+                    Verdict::WasDeleted => _ = self.tally.deleted.fetch_add(1, Relaxed),
+                    Verdict::InDoubt(_) => {}
+                    Verdict::PutBack | Verdict::PutBackBesideTwin => {
+                        batch.push(document);
+                        sent.push(place);
+                    }
+                }
+            }
+            let refused = BTreeSet::from_iter(self.insert(client, loss, &batch)?.into_iter().map(|it| sent[it]));
+            refusals += refused.len();
+            loss.check_name(client)?;
+            progress.note(client, places, &refused, done)
+        })?;
+        Ok(refusals)
+    }
+
+    /// Gives the places in `batch` of those that are still not there.
+    fn insert(&self, client: &mut Client, loss: &Loss, batch: &Batch) -> Result<Vec<usize>> {
+        if batch.documents.is_empty() {
+            return Ok(Vec::new());
+        }
+        let refusals = client.insert((&loss.database, &loss.name), batch, AS_STORED)?;
+        self.progress.add(batch.documents.len().saturating_sub(refusals.len()) as u64, batch.bytes());
+        let (present, others): (Vec<_>, Vec<_>) = refusals.into_iter().partition(|(_, it)| it.is_of_a_taken_id());
+        self.tally.kept.fetch_add(present.len() as u64, Relaxed);
+        for (place, refusal) in &others {
+            self.tally.problems.report(label(loss, batch.documents.get(*place).context("a malformed reply")?), refusal);
+        }
+        Ok(others.into_iter().map(|(place, _)| place).collect())
+    }
+
+    /// It reads every file, so it also names those that an interrupted run has passed over.
+    fn name_doubts(&self, loss: &Loss, collection: &Collection, survey: &Survey, has_deletions: bool) -> Result<()> {
+        let unrecorded = "not all deletions since the loss are on record, so documents that were deleted may be back";
+        match (has_deletions, loss.deletions_kept_from) {
+            (true, _) => {}
+            (false, Some(_)) => self.tally.problems.report(loss.namespace(), unrecorded),
+            (false, None) => eprintln!("warning: {}: {unrecorded}", loss.namespace()),
+        }
+        if !survey.is_needed() {
+            return Ok(());
+        }
+        self.each_document(collection, |document| {
+            match survey.concerns(document).then(|| survey.judge(document)).transpose()? {
+                Some(Verdict::InDoubt(doubt)) => self.tally.problems.report(label(loss, document), doubt),
+                Some(Verdict::PutBackBesideTwin) => eprintln!(
+                    "warning: {}: several documents had it, and one has a new shard key. All that were lost are put back, so see \
+                     whether one is now there twice",
+                    label(loss, document)
+                ),
+                _ => {}
+            }
+            Ok(())
+        })
+    }
+
+    fn for_each_file<T: Send>(
+        &self,
+        files: &[DataFile],
+        work: impl Fn(&mut Client, &DataFile, &Failure) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        share(files, self.jobs, |number| Client::new(self.deployment, number), work)
+    }
+
+    fn each_document(&self, collection: &Collection, visit: impl Fn(&RawDocument) -> Result<()> + Sync) -> Result<()> {
+        let read = |(): &mut (), file: &DataFile, failure: &Failure| {
+            read_file(self.directory, self.sums, file, |document| failure.check().and_then(|()| visit(&document)))
+        };
+        share(&collection.files, self.jobs, |_| Ok(()), read).map(drop)
+    }
+
+    /// The documents of a file that are wanted. `visit` is also given their places in it, and how many have been read.
+    fn each_batch(
+        &self,
+        file: &DataFile,
+        is_wanted: impl Fn(u64, &RawDocument) -> bool,
+        mut visit: impl FnMut(Batch, &[u64], u64) -> Result<()>,
+    ) -> Result<()> {
+        let (mut batch, mut places, mut read) = (Batch::default(), Vec::new(), 0);
+        read_file(self.directory, self.sums, file, |document| {
+            if is_wanted(read, &document) {
+                if !batch.has_room_for(&document) {
+                    visit(std::mem::take(&mut batch), &std::mem::take(&mut places), read)?;
+                }
+                batch.push(document);
+                places.push(read);
+            }
+            read += 1;
+            Ok(())
+        })?;
+        visit(batch, &places, file.documents)
+    }
+
+    fn progress_of<'b>(&self, loss: &'b Loss, file: &DataFile) -> FileProgress<'b> {
+        FileProgress::read(loss, self.key_of(&file.path).to_owned())
+    }
+
+    /// By its contents, so that no other backup's file has it.
+    fn key_of(&self, path: &str) -> &str {
+        &self.sums.0[path][..KEY_DIGITS]
+    }
+
+    fn time(&self) -> Timestamp {
+        Timestamp { time: self.manifest.time.0, increment: self.manifest.time.1 }
+    }
+}
+
+fn label(loss: &Loss, document: &RawDocument) -> String {
+    format!("{}, _id {}", loss.namespace(), show(field(document, "_id").unwrap_or(RawBsonRef::Null)))
+}

@@ -1,0 +1,113 @@
+//! Finding the namesakes of one collection's documents, before any is put back.
+//!
+//! It keeps only the `_id`s that have been deleted, or are not simply where the backup and the loss would leave them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
+use parking_lot::Mutex;
+use waybill_document::{Collation, field};
+
+use super::deletions::{Deletion, Deletions};
+use super::loss::Loss;
+use super::namesakes::{Departure, Namesakes, Place, Verdict};
+use crate::backup::misfits::id_of;
+use crate::backup::shard_keys::{key_of_document, key_of_event};
+use crate::client::Client;
+
+pub(super) struct Survey<'a> {
+    loss: &'a Loss,
+    /// All of the collection's since the backup, of any group.
+    losses: Vec<&'a Loss>,
+    collation: Collation,
+    /// By their `_id`s, under the collation.
+    namesakes: Mutex<BTreeMap<Vec<u8>, Namesakes>>,
+    deletions_noted: Mutex<usize>,
+}
+
+impl<'a> Survey<'a> {
+    pub(super) fn new(loss: &'a Loss, losses: &'a [Loss], collation: Collation) -> Self {
+        let losses = losses.iter().filter(|it| it.collection == loss.collection).collect();
+        Self { loss, losses, collation, namesakes: Mutex::default(), deletions_noted: Mutex::default() }
+    }
+
+    /// If not, a live namesake is in the very place of the lost document, where its insert meets it.
+    pub(super) fn is_needed(&self) -> bool {
+        self.loss.has_changeable_key() || !self.collation.is_simple()
+    }
+
+    /// Whether this loss may have taken it, by its own shard key or by a later one.
+    pub(super) fn concerns(&self, document: &RawDocument) -> bool {
+        self.loss.took(document) || self.loss.has_changeable_key() && !self.losses.iter().any(|it| it.took(document))
+    }
+
+    pub(super) fn look_up(&self, client: &mut Client, documents: &[RawDocumentBuf]) -> Result<()> {
+        let ids: RawArrayBuf = documents.iter().filter_map(|it| field(it, "_id")).collect();
+        let find = rawdoc! {"find": self.loss.name.as_str(), "filter": {"_id": {"$in": ids}}};
+        let mut live = BTreeMap::<_, BTreeSet<_>>::new();
+        client.each(&self.loss.database, &find, |found| {
+            live.entry(self.name_of(found)?).or_default().insert(self.place_of(found)?);
+            Ok(())
+        })?;
+        for document in documents {
+            let (name, own, is_lost) = (self.name_of(document)?, self.place_of(document)?, self.loss.took(document));
+            let places = live.get(&name).cloned().unwrap_or_default();
+            let is_as_expected = if is_lost { places.is_empty() } else { places.contains(&own) };
+            if !is_as_expected && !places.iter().eq([&own]) {
+                let mut all = self.namesakes.lock();
+                let namesakes = all.entry(name).or_default();
+                namesakes.missing.extend((!is_lost).then_some(own));
+                namesakes.live.extend(places);
+            }
+        }
+        Ok(())
+    }
+
+    /// All that have been acknowledged so far.
+    pub(super) fn learn_of_deletions(&self, client: &mut Client, deletions: &Mutex<Deletions>) -> Result<()> {
+        let (moment, mut deletions) = (Instant::now(), deletions.lock());
+        deletions.catch_up(client, moment)?;
+        let (all, mut noted, pattern) = (deletions.of(self.loss), self.deletions_noted.lock(), &self.loss.shard_key);
+        let precedes_a_loss = |time: Timestamp| self.losses.iter().any(|loss| time < loss.time);
+        for Deletion { document_key, time, is_in_transaction } in &all[std::mem::replace(&mut *noted, all.len())..] {
+            let was_sharded = pattern.keys().all(|path| field(document_key, path).is_some());
+            self.namesakes.lock().entry(self.name_of(document_key)?).or_default().deleted.push(Departure {
+                key: was_sharded.then(|| key_of_event(document_key, pattern)),
+                may_be_move: *is_in_transaction
+                    && was_sharded
+                    && self.loss.has_changeable_key()
+                    && precedes_a_loss(*time),
+            });
+        }
+        Ok(())
+    }
+
+    /// For every document of the backup, once all have been looked up.
+    pub(super) fn note_in_backup(&self, document: &RawDocument) -> Result<()> {
+        let (name, place) = (self.name_of(document)?, self.place_of(document)?);
+        self.namesakes.lock().entry(name).and_modify(|namesakes| _ = namesakes.in_backup.insert(place));
+        Ok(())
+    }
+
+    pub(super) fn judge(&self, document: &RawDocument) -> Result<Verdict> {
+        let (name, own, is_lost) = (self.name_of(document)?, self.place_of(document)?, self.loss.took(document));
+        Ok(match (self.namesakes.lock().get(&name), is_lost) {
+            (None, true) => Verdict::PutBack,
+            (None, false) => Verdict::IsThere,
+            (Some(namesakes), true) => namesakes.judge_lost(&own),
+            (Some(namesakes), false) => namesakes.judge_other(&own),
+        })
+    }
+
+    fn name_of(&self, document: &RawDocument) -> Result<Vec<u8>> {
+        let mut name = Vec::new();
+        self.collation.encode(field(document, "_id").context("a document has no _id")?, &mut name)?;
+        Ok(name)
+    }
+
+    fn place_of(&self, document: &RawDocument) -> Result<Place> {
+        Ok(Place { key: key_of_document(document, &self.loss.shard_key), id: id_of(document)? })
+    }
+}
