@@ -6,8 +6,10 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness import eventually, ids
+from bson import MinKey
+from harness import eventually, fails, ids, status, transaction_id
 from test_identity import by_hand, members
+from test_restored_outcomes import OUTCOME_UNKNOWN
 from test_runbooks import accept_loss, laid_out, losing, move, own  # noqa: F401
 from tools import relay, waybill
 
@@ -72,7 +74,7 @@ def test_a_repair_names_what_may_be_lost_and_doubles_nothing(own, tmp_path):
     for old, new in (1, 13), (2, 4):
         pallets.update_one({"site": old}, {"$set": {"site": new}})
     freight.late.update_many({}, [{"$set": {"site": "$_id"}}])
-    laid_out(client, "late", "site", ["g0", "g1"])
+    move(client, laid_out(client, "late", "site", ["g0", "g1"]), MinKey(), 0, "g0")
     with losing(cluster, client, "g1"):
         for name in "accounts", "owners":
             freight[name].insert_one({"_id": "ADA", "site": 1})
@@ -147,3 +149,28 @@ def test_a_repair_leaves_an_earlier_loss_alone_once_that_is_made_good(own, tmp_p
         accept_loss(client, "g1")
         repair(cluster, tmp_path / "monday")
         assert ids(crates.find()) == [12] and sorted(ids(docks.find())) == [11, 12]
+
+
+def test_only_the_transactions_between_the_backup_and_the_loss_become_unknown(own, tmp_path):
+    cluster, client = own
+    stock = laid_out(client, "stock", "_id", ["g0", "g1"])
+    stock.insert_many({"_id": id} for id in (1, 11))
+    sessions = [client.start_session() for _ in range(12)]
+
+    def transfer_in_each():
+        for session in sessions:
+            session.with_transaction(lambda it: stock.update_many({}, {"$inc": {"crates": 1}}, session=it))
+        return [transaction_id(session) for session in sessions]
+
+    whole = transfer_in_each()
+    # A read waits until both groups have the last decision, so that the backup is certain of it.
+    assert stock.distinct("crates") == [len(sessions)]
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    halved = transfer_in_each() + transfer_in_each()
+    with losing(cluster, client, "g1"):
+        whole += transfer_in_each()
+        repair(cluster, tmp_path)
+        assert {status(client, identity) for identity in whole + transfer_in_each()} == {"committed"}
+        for identity in halved:
+            with fails(OUTCOME_UNKNOWN):
+                status(client, identity)

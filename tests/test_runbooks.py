@@ -104,9 +104,9 @@ def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own,
         assert "Restored 29 documents" in said and "1 others" in said and "PARTIAL" in said
         days = {id: "monday" for id in range(60) if id not in (1, 31, 41)} | {2: "tuesday", 13: "wednesday"}
         assert {crate["_id"]: crate["day"] for crate in crates.find()} == days
-        assert status(client, across_groups) == "committed"
-        with fails(OUTCOME_UNKNOWN):
-            status(client, lost_whole)
+        for spoiled in across_groups, lost_whole:
+            with fails(OUTCOME_UNKNOWN):
+                status(client, spoiled)
 
         crates.delete_one({"_id": 14})
         assert "Restored 0 documents" in follow(commands_under("After the loss of a group"), cluster, tmp_path)

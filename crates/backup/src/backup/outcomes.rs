@@ -16,6 +16,13 @@ pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
 const WRITTEN: &str = "written";
 
+#[derive(Clone, Copy, PartialEq)]
+enum Sent {
+    All,
+    AllInDoubt,
+    Certain,
+}
+
 /// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
 /// they are restored as possible, and not as certain.
 pub(super) fn restore_outcomes(
@@ -34,6 +41,33 @@ pub(super) fn restore_outcomes(
         return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": time});
     };
     let are_in_doubt = is_partial && !is_of_this_cluster(client, manifest)?;
+    send_outcomes(client, directory, sums, manifest, file, if are_in_doubt { Sent::AllInDoubt } else { Sent::All })
+}
+
+/// Makes the outcome unknown of the transactions that committed between the backup and the loss of a group, since those that wrote
+/// to it are now partial. The cluster's own account allows for the loss in every other way, so it is given only what is certain.
+pub(super) fn mark_partial_outcomes(
+    client: &mut Client,
+    directory: &Path,
+    sums: &Sums,
+    manifest: &Manifest,
+) -> Result<()> {
+    if let Some(file) = &manifest.outcomes
+        && is_of_this_cluster(client, manifest)?
+    {
+        send_outcomes(client, directory, sums, manifest, file, Sent::Certain)?;
+    }
+    mark(client, &rawdoc! {"markErasedOutcomes": name_of(sums, manifest), "beforeLoss": true})
+}
+
+fn send_outcomes(
+    client: &mut Client,
+    directory: &Path,
+    sums: &Sums,
+    manifest: &Manifest,
+    file: &DataFile,
+    sent: Sent,
+) -> Result<()> {
     let mut send = |batch: Batch| {
         client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
     };
@@ -50,7 +84,11 @@ pub(super) fn restore_outcomes(
             }
         }
         outcome.insert("backup", &name);
-        if are_in_doubt && outcome.get_bool("certain").unwrap_or(false) {
+        let is_certain = outcome.get_bool("certain").unwrap_or(false);
+        if sent == Sent::Certain && !is_certain {
+            return Ok(());
+        }
+        if sent == Sent::AllInDoubt && is_certain {
             // Under an `_id` of its own, lest it replace what a whole restore has made certain.
             outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
             outcome.insert("certain", false);
@@ -88,7 +126,10 @@ pub(super) fn bar_repeats(client: &mut Client, directory: &Path, sums: &Sums, ma
 /// Makes the outcome unknown of whatever has committed in the cluster and is not in the backup. A restore that replaces data
 /// calls it after `restore_outcomes`: before it replaces any, in case it is interrupted, and again for what commits meanwhile.
 pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &Manifest) -> Result<()> {
-    let first = rawdoc! {"markErasedOutcomes": name_of(sums, manifest)};
+    mark(client, &rawdoc! {"markErasedOutcomes": name_of(sums, manifest)})
+}
+
+fn mark(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
     let mut command = first.clone();
     while let Some(resume) = client.run(ADMIN, &command)?.get("resume")? {
         command = first.clone();

@@ -12,7 +12,7 @@ use super::snapshot::SnapshotPage;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::replays::{
-    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in, named,
+    Erasure, INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in, named,
     session_prefix, user_prefix,
 };
 
@@ -157,6 +157,15 @@ impl Operation {
     /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
     /// name in their field `backup`. Returns where to go on. It may be repeated.
     pub async fn mark_erased_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
+        self.mark_outcomes(backup, Erasure::All, resume).await
+    }
+
+    /// The same, for the restore of a lost group: it marks only transactions, and none that began after the loss.
+    pub async fn mark_partial_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
+        self.mark_outcomes(backup, Erasure::TransactionsBeforeLoss, resume).await
+    }
+
+    async fn mark_outcomes(&mut self, backup: &str, erasure: Erasure, resume: Option<Bytes>) -> Result<Option<Bytes>> {
         self.read_only = false;
         perform!(self, async {
             let worker = &self.worker;
@@ -173,7 +182,9 @@ impl Operation {
                     (page, last.map(Place::Inherited))
                 }
             };
-            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup));
+            // This router may not have heard of the loss yet.
+            worker.load_groups().await?;
+            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup, erasure));
             marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
             if next.is_none() {
                 Admin::of(worker).announce_erasure().await?;

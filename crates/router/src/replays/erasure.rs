@@ -5,10 +5,13 @@
 //!
 //! The restore lists them in the catalog, among the restored outcomes, and then gives every group its count of those. A router
 //! asks some group for that count before it reports an earlier commit, so one that is cut off from the catalog learns of it too.
+//!
+//! The restore of a lost group leaves in part the transactions that wrote to it after the backup. A ledger does not say which groups
+//! a number wrote to either, so every transaction from between the backup and the loss is marked in the same way.
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_document::trusted;
-use waybill_protocol::{Document, GroupId, Outcomes, request};
+use waybill_protocol::{Document, GroupId, Outcomes, SessionId, TransactionId, request};
 
 use super::Replays;
 use super::outcomes::{Inquiry, OUTCOMES, as_kept, block_to_document, blocks_in, named, session_prefix};
@@ -17,6 +20,13 @@ use crate::error::{Cause, Result};
 
 /// Any one of them knows the count. With three, an election that nobody has noticed yet costs no time.
 const GROUPS_ASKED: usize = 3;
+
+/// Which of the commits that a backup lacks its restore has spoiled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Erasure {
+    All,
+    TransactionsBeforeLoss,
+}
 
 impl Replays {
     /// For an ID that has committed here. It fails if a restore may have erased its writes.
@@ -38,14 +48,15 @@ impl Replays {
         self.count_of_restores(group, batches).await.map(drop)
     }
 
-    pub(crate) async fn mark_erased(&self, listing: &Document, backup: &str) -> Result<(), Cause> {
+    pub(crate) async fn mark_erased(&self, listing: &Document, backup: &str, erasure: Erasure) -> Result<(), Cause> {
         let blocks = blocks_in(listing)?;
         let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
         // The catalog's group keeps a removed group's ledger under other names, which the backup may be too early to have.
         let directory = self.directory();
         let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
         let mut restored = Vec::new();
-        for name in removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)) {
+        let names = Vec::from_iter(removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)));
+        for &name in &names {
             for document in self.outcomes_under(&session_prefix(name)).await? {
                 let fields = trusted(&document);
                 if fields.get_bool("certain")? && fields.get_str("backup").is_ok_and(|it| it == backup) {
@@ -53,14 +64,42 @@ impl Replays {
                 }
             }
         }
-        let erased = blocks.iter().map(|block| without(block, &restored)).filter(|block| block.highest().is_some());
-        let erased: RawArrayBuf = erased.map(|block| block_to_document(&block)).collect();
+        let mut erased = RawArrayBuf::new();
+        for mut block in blocks.iter().map(|block| without(block, &restored)) {
+            if erasure == Erasure::TransactionsBeforeLoss {
+                block = self.transactions_before_loss(block, &names).await?;
+            }
+            if block.highest().is_some() {
+                erased.push(block_to_document(&block));
+            }
+        }
         if !erased.is_empty() {
+            let backup =
+                if erasure == Erasure::All { backup.to_owned() } else { format!("a lost group from {backup}") };
             let mark =
                 named(&session_prefix(session), &rawdoc! { "certain": false, "erasedBy": backup, "blocks": erased });
             self.insert_in_catalog(OUTCOMES, trusted(&mark).to_owned()).await?;
         }
         Ok(())
+    }
+
+    /// A session's numbers run in order, so all beneath one that may precede the loss do too. `names` are the session's.
+    async fn transactions_before_loss(&self, block: Outcomes, names: &[SessionId]) -> Result<Outcomes, Cause> {
+        let writes = Outcomes { bits: block.written.clone(), ..block.clone() };
+        let mut bits = without(&block, &[writes]).bits.to_vec();
+        'search: for place in (0..8 * bits.len()).rev() {
+            let (number, bit) = (block.first.saturating_add(place as u64), 1 << (place % 8));
+            if bits[place / 8] & bit == 0 {
+                continue;
+            }
+            for &session in names {
+                if self.may_precede_loss(TransactionId { session, number }).await? {
+                    break 'search;
+                }
+            }
+            bits[place / 8] &= !bit;
+        }
+        Ok(Outcomes { bits: bits.into(), ..block })
     }
 
     pub(crate) async fn count_of_restores(&self, group: GroupId, at_least: u64) -> Result<u64, Cause> {

@@ -156,7 +156,7 @@ pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operat
 }
 
 /// `{markErasedOutcomes: "backup"}` makes unknown whatever has committed, but for the restored outcomes that name that `backup`.
-/// It goes on from `resume`.
+/// It goes on from `resume`. With `beforeLoss`, it marks only the transactions that may precede the loss of a group.
 pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let backup: &str = call.subject()?;
     if backup.len() > BACKUP_NAME_BYTES_MAX {
@@ -164,8 +164,11 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
             Error::new(Code::BadValue, format!("a backup's name has at most {BACKUP_NAME_BYTES_MAX} bytes")).into()
         );
     }
-    let resume = take_resume(call)?;
-    if let Some(resume) = operation.mark_erased_outcomes(backup, resume).await? {
+    let next = match (call.arguments.flag("beforeLoss")?, take_resume(call)?) {
+        (true, resume) => operation.mark_partial_outcomes(backup, resume).await?,
+        (false, resume) => operation.mark_erased_outcomes(backup, resume).await?,
+    };
+    if let Some(resume) = next {
         call.reply.binary("resume", &resume);
     }
     Ok(())

@@ -3,6 +3,8 @@
 //! Invariant: it only inserts, and only documents whose keys the group owned when it was lost, whose `_id` nothing has taken
 //! since, and which no group that is left has seen deleted. Any other that may have gone with the group is named, and fails the
 //! command. The cluster remembers how far it has come, so a second run does only what the first has left.
+//!
+//! Before it inserts, it has the cluster refuse every repeat of a write that the backup holds, and mark the transactions left in part.
 
 mod deletions;
 mod file_progress;
@@ -30,6 +32,7 @@ use super::checksums::Sums;
 use super::loading::AS_STORED;
 use super::losses::{Losses, list_losses};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::outcomes::{bar_repeats, mark_partial_outcomes};
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 use crate::problems::Problems;
@@ -72,6 +75,9 @@ impl<'a> Repair<'a> {
         let plan = self.plan(groups, &counts, &losses);
         let mut deletions = Deletions::new(self.time(), plan.iter().map(|(loss, _)| loss.collection));
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
+        bar_repeats(client, self.directory, self.sums, self.manifest)?;
+        mark_partial_outcomes(client, self.directory, self.sums, self.manifest)
+            .context("cannot mark the transactions that may be partial")?;
         let (deletions, mut finished) = (Mutex::new(deletions), Vec::new());
         self.progress.show_during("Restoring", || {
             plan.iter().try_for_each(|&(loss, collection)| {
