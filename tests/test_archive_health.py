@@ -1,16 +1,12 @@
 """An archive takes every lawful write, and its archiver claims only what a restore would open."""
 
-import re
-import time
-import urllib.request
-
 import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
 from harness import eventually, ids
 from test_archive import archived, clusters, everything, following, next_second, now, restore, source, target  # noqa: F401
 from test_tools_lose_nothing import STAGING, stop_while_publishing
-from tools import wait_for, waybill
+from tools import relay, wait_for, waybill
 
 # ruff: noqa: F811
 
@@ -61,8 +57,8 @@ def test_a_largest_document_with_a_long_id_is_archived_without_a_gap(source, tar
     assert everything(restored) == everything(client)
 
 
-def has_new_base(archive):
-    return any(int(base.name) for base in archive.glob("bases/*") if base.name.isdigit())
+def latest_base(archive):
+    return max((int(base.name) for base in archive.glob("bases/*") if base.name.isdigit()), default=0)
 
 
 def test_a_refusal_that_lasts_is_a_gap_and_not_the_end(source, target, tmp_path):
@@ -71,7 +67,7 @@ def test_a_refusal_that_lasts_is_a_gap_and_not_the_end(source, target, tmp_path)
         router.admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data={"failCommands": ["aggregate"], "errorCode": 8})
         try:
             client.shop.things.insert_one({"_id": 1})
-            eventually(lambda: has_new_base(tmp_path), "there is another base")
+            eventually(lambda: latest_base(tmp_path), "there is another base")
         finally:
             router.admin.command("configureFailPoint", "failCommand", mode="off")
         wait_for(archiver, "GAP")
@@ -90,17 +86,11 @@ def test_an_archiver_makes_up_for_what_its_store_loses(source, target, tmp_path,
         client.shop.things.insert_one({"_id": 2})
         eventually((archive / "archive.json").exists, "the header is there")
         if lost != "archive.json":
-            eventually(lambda: has_new_base(archive), "there is another base")
+            eventually(lambda: latest_base(archive), "there is another base")
             wait_for(archiver, "GAP")
             wait_for(archiver, "Following")
         restore(new.uri, archive, archived(client, archive))
     assert everything(restored) == everything(client)
-
-
-def claimed(cluster):
-    with urllib.request.urlopen(cluster.process("router-0")["http"] + "/metrics") as page:
-        found = re.search(r"^waybill_archived_timestamp_seconds (\S+)", page.read().decode(), re.MULTILINE)
-    return float(found[1]) if found else 0
 
 
 def test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is(source, target, tmp_path):
@@ -109,13 +99,14 @@ def test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_o
         client.shop[name].insert_one({"_id": name})
     waybill("backup", "--uri", old.uri, "--out", tmp_path / "backup")
     client.drop_database("shop")
-    with following(old.uri, archive) as archiver:
+    claims = []
+    with relay(old, lambda name, *_: name == "noteBackup" and claims.append(name)) as uri, following(uri, archive) as archiver:
         stop_while_publishing(old, "restore", "--from", tmp_path / "backup")
-        closed_by = time.time()
-        for _ in range(3):
-            next_second()
-            moment = archived(client, archive)
-        assert claimed(old) <= closed_by
+        moment = archived(client, archive)
+        claims.clear()
+        for _ in range(2):
+            archived(client, archive)
+        assert not claims
         wait_for(archiver, "cannot be restored whole")
         assert "only with --collection" in waybill("restore", "--from", archive, "--list-times")
         for choice in [], ["--collection", "shop.b"], ["--collection", "shop.*"]:
@@ -123,7 +114,7 @@ def test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_o
         restore(new.uri, archive, moment, "--collection", "shop.a")
 
         client.shop.b.drop()
-        eventually(lambda: claimed(old) > closed_by, "the archiver claims again")
+        eventually(lambda: claims, "the archiver claims again")
         restore(new.uri, archive, archived(client, archive), "--drop")
     assert list(everything(restored)) == ["shop.a"] and STAGING in client.list_database_names()
 
@@ -163,3 +154,17 @@ def test_a_second_has_its_own_users_though_no_document_was_written_after_it(sour
     client.shop.command("dropUser", "intruder")
     said = restore(new.uri, tmp_path, second)
     assert ids(restored.shop.command("usersInfo")["users"]) == ["shop.clerk"] and "users or roles changed" in said
+
+
+def test_damage_beside_a_later_base_spares_earlier_times(source, target, tmp_path):
+    (old, client), (new, restored) = source, target
+    client.shop.things.insert_one({"_id": 1})
+    with following(old.uri, tmp_path):
+        moment = archived(client, tmp_path)
+    with following(old.uri, tmp_path, "--base-every-hours", 0.00001):
+        eventually(lambda: latest_base(tmp_path), "there is another base")
+    (tmp_path / f"segments/{latest_base(tmp_path):012}").write_bytes(b"damage")
+    restore(new.uri, tmp_path, moment)
+    assert everything(restored) == everything(client)
+    with following(old.uri, tmp_path):
+        restore(new.uri, tmp_path, archived(client, tmp_path), "--drop")

@@ -55,8 +55,10 @@ impl Moment {
     pub(super) fn locate(self, archive: &Archive, jobs: u16) -> Result<RestorePoint> {
         let (bases, last) = (archive.base_numbers()?, archive.last_number()?.unwrap_or(0));
         for number in bases.into_iter().rev() {
-            let first = archive.segment(number)?;
-            if self.includes(&first) {
+            // An earlier time needs nothing of a base whose segment is damaged.
+            let first =
+                if let Self::Latest = self { Some(archive.segment(number)?) } else { archive.find_segment(number)? };
+            if let Some(first) = first.filter(|it| self.includes(it)) {
                 let Some(point) = self.locate_after(archive, first, last, jobs)? else { break };
                 return Ok(point);
             }
