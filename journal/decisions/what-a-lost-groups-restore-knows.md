@@ -16,6 +16,9 @@ These were weighed by reading the code. Only the last was built, and nothing was
 | Turn recording on, with no consumer | It cleans up after itself, but forgets after `retentionSeconds`, however little was written |
 | A named consumer, and `listDeletions`, which reads each group by itself | **Chosen.** Beside an archiver it also gives the healthy groups' deletions from before the loss |
 
+The first version began the histories while the successor was joining, and 14 of the router's tests hung. A history begins only once earlier prepared transactions are settled, and those can wait for
+a second loss to be accepted. So `addShard` does it last, and waits for at most 10 s. If a history begins later than that, the restore says that deletions may be missing.
+
 A change of shard key is a deletion and an insert in one transaction. So a transaction's deletion from before a loss proves nothing: its insert may have been lost.
 
 The consumer and the note `deletionsKept.GROUP.N` are documents that format 30 reads or ignores, so there is no gate. A loss that it accepted has no note, and its restore only warns.

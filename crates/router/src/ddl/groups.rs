@@ -133,7 +133,6 @@ impl Ddl {
         self.write_off(id, true).await?;
         self.record_inherited_ranges(&entry).await?;
         self.pass_on_recording(id).await?;
-        self.keep_deletions(&entry).await?;
         self.count_key_zones(&entry).await?;
         self.pass_on_fences(id).await?;
         self.pass_on_erasures(id).await?;

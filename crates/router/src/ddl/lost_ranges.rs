@@ -6,10 +6,12 @@
 //! The layouts are read twice. Before the successor is listed, it cannot have given a range away. While it is joining, it
 //! has been given none, but each handover to its predecessor has been settled.
 //!
-//! Nor may a restore bring back what has been deleted since. So from the successor's joining until that restore, every group
+//! Nor may a restore bring back what has been deleted since. So from the loss's acceptance until that restore, every group
 //! keeps its changes for the consumer `lost-GROUP`.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
 
 use bson::oid::ObjectId;
 use bson::raw::CString;
@@ -25,6 +27,8 @@ use crate::operation::{Operation, perform};
 
 const PREFIX: &str = "lost.";
 const KEPT: &str = "deletionsKept";
+/// A history begins only once earlier transactions are settled, which may need another group's loss to be accepted first.
+const RECORDING_WAIT: Duration = Duration::from_secs(10);
 
 /// One loss of one group, as it touched one collection.
 #[derive(Debug)]
@@ -82,6 +86,11 @@ impl Operation {
         })
     }
 
+    /// Follows the acceptance of the group's loss, and may be repeated. The successor serves meanwhile.
+    pub async fn keep_deletions(&mut self, group: &str) -> Result<()> {
+        perform!(self, async { Ddl::of(&self.worker).keep_deletions(GroupEntry::id_of(group)?).await })
+    }
+
     /// For a group whose every loss has been made good.
     pub async fn release_deletions(&mut self, group: &str) -> Result<()> {
         self.configure_change_streams(|settings| _ = settings.consumers.remove(&consumer_for(group))).await
@@ -120,22 +129,30 @@ impl Ddl {
         self.record_ranges(joining, joining.losses, |ranges| rawdoc! { "after": ranges }).await
     }
 
-    /// For a joining group's entry, once its predecessor's ranges are on record.
-    pub(super) async fn keep_deletions(&self, joining: &GroupEntry) -> Result<(), Cause> {
-        let (name, loss) = (GroupEntry::name_of(joining.id), i64::from(joining.losses));
-        if loss == 0 {
+    async fn keep_deletions(&self, group: GroupId) -> Result<(), Cause> {
+        let losses = self.load_groups().await?.iter().find(|it| it.id == group).map_or(0, |it| it.losses);
+        let (name, loss) = (GroupEntry::name_of(group), i64::from(losses));
+        if loss == 0 || self.deletions_kept_from().await?.contains_key(&(group, loss)) {
             return Ok(());
         }
-        let records = rawdoc! { "_id": ids_of_records(&name), "loss": loss };
-        let complete_from = match self.read_catalog_page(Counters, records, 1).await?.is_empty() {
-            true => Timestamp::ZERO,
-            false => self.hold_changes_after_loss(&consumer_for(&name)).await?,
-        };
+        let (records, mut from) = (rawdoc! { "_id": ids_of_records(&name), "loss": loss }, Timestamp::ZERO);
+        if !self.read_catalog_page(Counters, records, 1).await?.is_empty() {
+            let consumer = consumer_for(&name);
+            let held = self.time_limit(Some(RECORDING_WAIT)).apply(pin!(self.hold_changes_after_loss(&consumer))).await;
+            match held {
+                Ok(complete_from) => from = complete_from,
+                // A restore finds that some history began after the note's time, and says so.
+                Err(_) => {
+                    let worker = self.clone();
+                    self.spawn(async move { _ = worker.hold_changes_after_loss(&consumer).await });
+                }
+            }
+        }
         let note = rawdoc! {
             "_id": format!("{KEPT}.{name}.{loss}"),
-            "group": i64::from(joining.id.0),
+            "group": i64::from(group.0),
             "loss": loss,
-            "from": complete_from.max(self.tick()).0.cast_signed(),
+            "from": from.max(self.tick()).0.cast_signed(),
         };
         self.insert_in_catalog(Counters, note).await.map(drop)
     }
