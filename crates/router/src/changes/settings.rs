@@ -99,7 +99,7 @@ impl Changes {
     /// The groups are told afterwards. If that fails, they are told when a stream next opens.
     pub(crate) async fn alter_change_settings(&self, alter: impl Fn(&mut ChangeSettings)) -> Result<(), Cause> {
         let stored = self.store_change_settings(alter).await?;
-        if stored.is_always_on || !stored.consumers.is_empty() || self.is_recording().await? {
+        if self.should_record(&stored).await? {
             self.record_everywhere().await?;
         }
         Ok(())
