@@ -44,13 +44,27 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A file with semicolons was split at its decimal commas](backups/bug-import_splits_a_semicolon_file_at_its_decimal_commas.md) | 2027-01-09 | fixed |
 | [A good export kept the mark of a failed one](backups/bug-good_export_keeps_the_mark_of_a_failed_one.md) | 2027-01-09 | fixed |
 | [A killed cut-over never resumed, and the next said that it was done](backups/bug-killed_cut_over_never_resumes_and_says_done.md) | 2027-01-09 | fixed |
+| [A lost group left half of a transaction that was called committed](backups/bug-lost_group_leaves_half_of_a_transaction_called_committed.md) | 2027-01-09 | fixed |
+| [A lost group's restore doubled a caseless `_id`](backups/bug-lost_group_restore_doubles_a_caseless_id.md) | 2027-01-09 | fixed |
+| [A lost group's restore doubled an unsharded caseless `_id`](backups/bug-lost_group_restore_doubles_an_unsharded_caseless_id.md) | 2027-01-09 | fixed |
+| [A lost group's restore repaired an earlier loss again](backups/bug-lost_group_restore_repairs_an_earlier_loss_again.md) | 2027-01-09 | fixed |
+| [A lost group's restore skipped a document whose twin was newer](backups/bug-lost_group_restore_skips_a_document_whose_twin_is_newer.md) | 2027-01-09 | fixed |
+| [A lost group's restore skipped documents that got their shard key later](backups/bug-lost_group_restore_skips_documents_that_got_their_shard_key_later.md) | 2027-01-09 | fixed |
+| [A lost group's restore undid a deletion made after the loss](backups/bug-lost_group_restore_undoes_a_deletion_made_after_the_loss.md) | 2027-01-09 | fixed |
 | [A lost reply failed the import of a time series](backups/bug-lost_reply_fails_the_import_of_a_time_series.md) | 2027-01-09 | fixed |
 | [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
+| [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
+| [A restore that had been given up was carried on](backups/bug-restore_that_was_given_up_later_restores_only_some_collections.md) | 2027-01-09 | fixed |
 | [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
+| [A restore to a second took users from after it](backups/bug-restore_to_a_second_takes_users_from_after_it.md) | 2027-01-09 | fixed |
+| [A restore to a time left out a collection for its name](backups/bug-restore_to_a_time_leaves_out_a_collection_for_its_name.md) | 2027-01-09 | fixed |
+| [A restore to a time took a placeholder for the collection](backups/bug-restore_to_a_time_takes_a_placeholder_for_the_collection.md) | 2027-01-09 | fixed |
+| [A resumed restore erased writes to the collections that it had restored](backups/bug-resumed_restore_erases_writes_to_restored_collections.md) | 2027-01-09 | fixed |
 | [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
+| [An archive restored wrong values for a repeated name](backups/bug-archive_restores_wrong_values_for_a_repeated_name.md) | 2027-01-09 | fixed |
 | [An export that failed in a new directory replaced collections](backups/bug-failed_export_in_a_new_directory_replaces_collections.md) | 2027-01-09 | fixed |
 | [An import called a compressed export cut short](backups/bug-import_calls_a_compressed_export_cut_short.md) | 2027-01-09 | fixed |
 | [An import dropped a collection for a view that it could not make](backups/bug-import_drop_drops_a_collection_for_a_view_it_cannot_make.md) | 2027-01-09 | fixed |
@@ -67,8 +81,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import through a link replaced another database](backups/bug-import_through_a_link_replaces_another_database.md) | 2027-01-09 | fixed |
 | [An import through a router that poses as a replica set unsharded a collection](backups/bug-import_through_a_replica_set_router_unshards_a_collection.md) | 2027-01-09 | fixed |
 | [An import took a collection out of its zones](backups/bug-import_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
+| [An interrupted restore could not carry on after one deletion](backups/bug-interrupted_restore_cannot_carry_on_after_one_deletion.md) | 2027-01-09 | fixed |
 | [Long CSV numbers and codes were rounded](backups/bug-import_rounds_long_csv_numbers_and_codes.md) | 2027-01-09 | fixed |
+| [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
 | [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
+| [One update stopped the archive for good](backups/bug-one_update_stops_the_archive_for_good.md) | 2027-01-09 | fixed |
+| [The archiver reported health after its store was emptied](backups/bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md) | 2027-01-09 | fixed |
+| [The archiver reported health beside an unfinished restore](backups/bug-archiver_reports_health_beside_an_unfinished_restore.md) | 2027-01-09 | fixed |
 | [The quotation marks of a TSV file were stored](backups/bug-import_stores_the_quotes_of_a_tsv_file.md) | 2027-01-09 | fixed |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 

@@ -67,6 +67,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Statistics by query shape](query-statistics.md) | 2027-01-08 | current |
 | [What is off by default](off-by-default.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
+| [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
 
 ## Queries
 
