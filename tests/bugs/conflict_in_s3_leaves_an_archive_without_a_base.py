@@ -29,7 +29,7 @@ class Store(http.server.BaseHTTPRequestHandler):
         for header in (("Content-Length", len(body)), ("ETag", '"1"'), ("Last-Modified", self.date_time_string())):
             self.send_header(*header)
         self.end_headers()
-        self.wfile.write(body)
+        self.wfile.write(b"" if self.command == "HEAD" else body)
 
     def do_PUT(self):
         body, server = self.rfile.read(int(self.headers["Content-Length"])), self.server
@@ -54,6 +54,8 @@ class Store(http.server.BaseHTTPRequestHandler):
             if name.startswith(query["prefix"][0])
         )
         return self.answer(200, f"<ListBucketResult>{items}</ListBucketResult>".encode())
+
+    do_HEAD = do_GET
 
 
 def finding():

@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 use crate::directories::{create_directory, sync_path_to};
 use crate::local_path::check_local;
 
+const CONFLICTS_MAX: usize = 5;
 const DELETIONS_AT_ONCE: usize = 16;
 /// Archiving goes on this soon after the store is back.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
@@ -66,12 +67,19 @@ impl Store {
 
     /// Durably. False if something else has the name.
     pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
-        match self.runtime.block_on(self.objects.put_opts(&name.into(), bytes.to_vec().into(), PutMode::Create.into()))
-        {
-            // An upload whose reply was lost is sent again, and meets itself.
-            Err(Error::AlreadyExists { .. }) => Ok(self.get(name)?.as_deref() == Some(bytes)),
-            outcome => outcome.map(|_| true).with_context(|| format!("cannot write {name}")),
+        for _ in 0..CONFLICTS_MAX {
+            let (path, payload) = (name.into(), bytes.to_vec().into());
+            match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
+                // An upload whose reply was lost is sent again, and meets itself. S3's "try again" is reported in the same way.
+                Err(Error::AlreadyExists { .. }) => {
+                    if let Some(stored) = self.get(name)? {
+                        return Ok(stored == bytes);
+                    }
+                }
+                outcome => return outcome.map(|_| true).with_context(|| format!("cannot write {name}")),
+            }
         }
+        anyhow::bail!("cannot write {name}: the store keeps reporting a conflict")
     }
 
     pub(super) fn is_empty(&self) -> Result<bool> {
