@@ -149,3 +149,17 @@ def test_an_upsert_may_search_a_large_one(db):
     assert log.update_one({"job": "new"}, {"$set": {"state": "done"}}, upsert=True).modified_count == 1
     assert log.find_one_and_update({"job": {"$lt": 9000}}, {"$set": {"n": 1}}, sort=[("job", -1)], upsert=True) == {"_id": 8999, "job": 8999}
     assert ids(log.find(sort=[("$natural", -1)], limit=2)) == [-1, 9999]
+
+
+@pytest.mark.parametrize(
+    ("order", "first"),
+    [({"sort": [("$natural", -1)]}, 2), ({"hint": [("$natural", -1)]}, 2), ({"hint": "_id_"}, 1), ({"hint": "rank_1"}, 4), ({"hint": "tag_1"}, 5), ({}, 3)],
+)
+def test_an_upsert_with_a_long_search_keeps_its_order(db, order, first):
+    log = db.create_collection("log", capped=True, size=1 << 24)
+    log.create_index("rank")
+    log.create_index("tag", sparse=True)
+    others = [{"_id": -number, "rank": 0, "tag": 0} for number in range(6000)]
+    matches = [{"_id": 3, "rank": 5}, {"_id": 1, "rank": 4}, {"_id": 4, "rank": [1, 9]}, {"_id": 5, "rank": 3, "tag": 1}, {"_id": 2, "rank": 2}]
+    log.insert_many([*others[:3000], *({**match, "job": 7} for match in matches), *others[3000:]])
+    assert log.find_one_and_update({"job": 7}, {"$set": {"job": 8}}, upsert=True, **order)["_id"] == first

@@ -87,6 +87,14 @@ pub(crate) struct Surveyed {
 #[derive(Clone, Default)]
 pub(crate) struct Sweep {
     pub(crate) next_position: Option<i64>,
-    /// The first match so far: its key in the upsert's sort, and its `{_id}`.
-    pub(crate) first: Option<(Vec<u8>, Document)>,
+    /// The first match so far, and its `{_id}`.
+    pub(crate) first: Option<(Rank, Document)>,
+}
+
+/// Where a match comes in the order that its upsert asks for.
+#[derive(Clone)]
+pub(crate) struct Rank {
+    pub(crate) sort_key: Vec<u8>,
+    /// Its entry in the hinted index, if there is one.
+    pub(crate) entry: Option<(Vec<u8>, DocumentKey)>,
 }

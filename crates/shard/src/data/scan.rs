@@ -390,7 +390,7 @@ impl Run<'_, '_, '_> {
     }
 }
 
-fn in_direction<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
+pub(crate) fn in_direction<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
 }
 

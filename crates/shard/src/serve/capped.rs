@@ -17,12 +17,14 @@ use super::read::id_of;
 use super::share::execute_alone;
 use super::statement::{checked_edit, ready_search};
 use crate::base::halt::{Result, fail};
-use crate::base::wait::{Progress, Sweep, Wait};
+use crate::base::keys::DocumentKey;
+use crate::base::wait::{Progress, Rank, Sweep, Wait};
 use crate::data::Data;
 use crate::data::documents::Version;
 use crate::data::edit::Edit;
 use crate::data::observer::Observer;
-use crate::data::scan::Visit;
+use crate::data::scan::{Visit, in_direction};
+use crate::data::search::{Leg, Search, is_within};
 use crate::env::Env;
 use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
@@ -168,17 +170,24 @@ fn sweep_for(
     let search = ready_search(env, log, data, txns, context, target)?;
     // With the short slices of a busy group, it might never catch up with the inserts.
     let (meter, rows_max, mut rows) = (WorkMeter::start(), env.config().rows_per_turn as usize, 0);
-    let is_settled = |sweep: &Sweep| search.sort.is_none() && sweep.first.is_some();
+    // A natural order comes as a hint too.
+    let hinted = search.legs().first().filter(|_| target.query.hint.is_some());
+    let is_by_position = hinted.is_none_or(|leg| leg.index.as_ref().is_some_and(|it| it.spec.name() == Cap::INDEX));
+    let is_settled = |sweep: &Sweep| is_by_position && search.sort.is_none() && sweep.first.is_some();
+    let precedes = |rank: &Rank, other: &Rank| {
+        let by_entry = rank.entry.cmp(&other.entry);
+        let by_entry = if hinted.is_some_and(|leg| leg.plan.reverse) { by_entry.reverse() } else { by_entry };
+        rank.sort_key.cmp(&other.sort_key).then(by_entry).is_lt()
+    };
     // A search that must wait for the disk may have passed over some documents, so its step does not count.
     let mut next = sweep.clone();
     let has_more = !is_settled(sweep)
-        && visit_from(env, log, data, txns, context, sweep.next_position, &mut |_, body| {
-            if search.filter.matches(trusted(&body))? {
-                let rank = search.sort.as_ref().map(|sort| sort.key(trusted(&search.measured(body.clone())?)));
-                let rank = rank.transpose()?.unwrap_or_default();
-                if next.first.as_ref().is_none_or(|(best, _)| rank < *best) {
-                    next.first = Some((rank, id_of(&body)));
-                }
+        && visit_from(env, log, data, txns, context, sweep.next_position, &mut |key, body| {
+            if search.filter.matches(trusted(&body))?
+                && let Some(rank) = rank_of(&search, hinted, key, &body)?
+                && next.first.as_ref().is_none_or(|(best, _)| precedes(&rank, best))
+            {
+                next.first = Some((rank, id_of(&body)));
             }
             next.next_position = Cap::position(trusted(&body)).map(|position| position.saturating_add(1));
             rows += 1 + rows_in(body.len());
@@ -191,6 +200,23 @@ fn sweep_for(
         return Err(Wait::Until(env.now().instant).into());
     }
     Ok(sweep.first.as_ref().map(|(_, id)| id.clone()))
+}
+
+/// Nothing if the hinted index leaves the match out, as a sparse or partial one may.
+fn rank_of(search: &Search, hinted: Option<&Leg>, key: DocumentKey, body: &Document) -> Result<Option<Rank>> {
+    let entry = match hinted {
+        Some(Leg { plan, index: Some(index), .. }) => {
+            let keys = index.spec.keys(trusted(body))?.keys;
+            if keys.is_empty() {
+                return Ok(None);
+            }
+            let first = in_direction(keys.iter(), plan.reverse).find(|it| is_within(&plan.ranges, it));
+            Some((first.map(|it| it.to_vec()).unwrap_or_default(), key))
+        }
+        by_id => by_id.map(|_| (Vec::new(), key)),
+    };
+    let sort_key = search.sort.as_ref().map(|sort| sort.key(trusted(&search.measured(body.clone())?)));
+    Ok(Some(Rank { sort_key: sort_key.transpose()?.unwrap_or_default(), entry }))
 }
 
 /// The clock's reading, which rises with every write. Restored positions may be ahead of it, and the last is then found by halving:
