@@ -18,7 +18,7 @@ const KEY_BYTES_MAX: usize = 256;
 /// Checking a larger document could cost more than it saves.
 const DOCUMENT_BYTES_MAX: usize = 16 << 10;
 
-/// A key that at most one document has, at any time that it `is_unique_at`.
+/// A key that at most one document has, at any time from `since` on.
 #[derive(Clone, Copy)]
 pub(crate) struct UniqueKey<'a> {
     collection: CollectionId,
@@ -40,8 +40,8 @@ impl<'a> UniqueKey<'a> {
         })
     }
 
-    pub(crate) fn is_unique_at(&self, time: Timestamp) -> bool {
-        time >= self.index.unique_since
+    pub(crate) fn since(&self) -> Timestamp {
+        self.index.unique_since
     }
 
     pub(crate) fn is_held_by(&self, body: &Document) -> bool {

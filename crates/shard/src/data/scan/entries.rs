@@ -51,7 +51,9 @@ impl Run<'_, '_, '_> {
                 inputs.push(Input { number, leg, index, cursor, head: None, repeats: Default::default() });
             }
         }
-        let unique = self.search.unique_key().filter(|key| key.is_unique_at(time));
+        let unique = self.search.unique_key().filter(|key| time >= key.since());
+        // It may pass over the dead entries of earlier duplicates, so its answer says nothing of their times.
+        self.searched.changed_at = unique.iter().map(UniqueKey::since).fold(self.searched.changed_at, Ord::max);
         if let Some((entry, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
             (self.searched.keys, self.searched.rows) = (self.searched.keys + 1, self.searched.rows + 1);
             if self.offer(entry.document(), version, |_| Ok(true))?.is_break() {
