@@ -3,6 +3,7 @@
 //! Invariant: a result meets the target as all the earlier ones have left it. Each is one statement, which matches or inserts,
 //! and a group runs its statements in order. Those for different groups cannot tell their order, unless one changes a shard key.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bson::oid::ObjectId;
@@ -35,10 +36,10 @@ impl Operation {
             if is_batched {
                 self.merge_batch(merge, &on, &batch).await?;
             } else {
-                self.merge_one_by_one(merge, &on, &batch).await?;
+                self.merge_in_runs(merge, &on, &batch).await?;
             }
         }
-        self.check_no_write_lost()
+        self.check_no_write_lost().await
     }
 
     /// As `identifying_fields`. A refusal needs the catalog, which is the first to know that an index has been built.
@@ -53,7 +54,7 @@ impl Operation {
 
     async fn merge_batch(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
         // Any shard key is among the fields that are matched on.
-        let ordered = on.paths.iter().any(|path| path != "_id" && merge.may_change(path));
+        let ordered = on.may_be_changed_by(merge);
         let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
         for (count, result) in (1..).zip(batch) {
             let write = on.write_for(merge, result, merge.unmatched == Unmatched::Insert)?;
@@ -74,14 +75,43 @@ impl Operation {
         Ok(())
     }
 
-    /// For groups that may need one statement to match, and another to insert.
-    async fn merge_one_by_one(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
+    /// For groups that may need one statement to match, and another to insert. The results of a *run* cannot tell their order.
+    async fn merge_in_runs(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
+        let route = self.part().current_route(&merge.namespace).await?;
+        let are_apart = on.keeps_results_apart(merge, route.as_deref())?;
+        let collation = on.collation.or(route.map(|it| it.binding().collation())).unwrap_or_default();
+        let (mut run, mut keys, mut bytes, mut pacer) = (Vec::new(), BTreeSet::new(), 0, self.worker.pacer());
         for result in batch {
+            let (filter, mut key) = (Merge::filter(trusted(result), &on.paths)?, Vec::new());
+            let is_apart = are_apart && collation.encode((&filter).into(), &mut key).is_ok();
+            if !run.is_empty() && (!is_apart || keys.contains(&key) || bytes >= BATCH_BYTES) {
+                self.merge_run(merge, &std::mem::take(&mut run)).await?;
+                (keys, bytes) = (BTreeSet::new(), 0);
+            }
             let update = on.write_for(merge, result, false)?;
-            if !self.all_match(merge, vec![update.clone()], true).await?
-                && let Err(cause) = self.all_match(merge, vec![WriteOp::Insert(result.clone())], true).await
+            bytes += update.bytes();
+            keys.insert(key);
+            run.push((result.clone(), update));
+            pacer.pause_if_due().await;
+        }
+        self.merge_run(merge, &run).await
+    }
+
+    /// Runs each result's update, and then inserts those that matched nothing.
+    async fn merge_run(&mut self, merge: &Merge, run: &[(Document, WriteOp)]) -> Result<(), Cause> {
+        let (updates, mut unmatched) = (run.iter().map(|(_, update)| update.clone()).collect(), Vec::new());
+        for outcome in self.write(&merge.namespace, updates, false).await? {
+            unmatched.extend((outcome.result?.matched == 0).then_some(&run[outcome.index]));
+        }
+        if unmatched.is_empty() {
+            return Ok(());
+        }
+        let inserts = unmatched.iter().map(|(result, _)| WriteOp::Insert(result.clone())).collect();
+        for outcome in self.write(&merge.namespace, inserts, false).await? {
+            let (_, update) = unmatched[outcome.index];
+            if let Err(cause) = outcome.result
                 // Another client may have inserted the match in between.
-                && !(cause.code == Code::DuplicateKey && self.all_match(merge, vec![update], true).await?)
+                && !(cause.code == Code::DuplicateKey && self.all_match(merge, vec![update.clone()], true).await?)
             {
                 return Err(cause);
             }
@@ -121,6 +151,21 @@ struct MergeKey {
 }
 
 impl MergeKey {
+    /// Whether results that differ in it cannot affect one another: by an eviction, a change to it, or another unique key.
+    fn keeps_results_apart(&self, merge: &Merge, route: Option<&Route>) -> Result<bool, Cause> {
+        for index in route.iter().flat_map(|route| &route.entry().indexes) {
+            let spec = index.parsed()?;
+            if spec.refuses_duplicates() && !self.paths.iter().all(|path| spec.pattern().paths().any(|it| it == path)) {
+                return Ok(false);
+            }
+        }
+        Ok(!self.may_be_changed_by(merge) && route.is_none_or(|route| !route.binding().is_capped()))
+    }
+
+    fn may_be_changed_by(&self, merge: &Merge) -> bool {
+        self.paths.iter().any(|path| path != "_id" && merge.may_change(path))
+    }
+
     fn write_for(&self, merge: &Merge, result: &Document, upsert: bool) -> Result<WriteOp, Cause> {
         let filter = Merge::filter(trusted(result), &self.paths)?;
         let filter = self.collation.map(|collation| collation.attach(&filter)).unwrap_or(filter);

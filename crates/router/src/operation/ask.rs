@@ -207,7 +207,8 @@ impl Operation {
                 self.turned_away_under.update(|first| first.or(Some(sent_under)));
             }
             if is_write && answer.result.is_ok() {
-                self.written.note(group, sent_under);
+                self.written.note_group(group, sent_under);
+                self.written.note_route(route, sent_under);
             }
             match &answer.result {
                 Err(Failure::Replaced) => request = answer.request,

@@ -136,7 +136,7 @@ impl Operation {
                         }
                     }
                     self.step(&mut batch, &route, id).await?;
-                    self.check_no_write_lost()?;
+                    self.check_no_write_lost().await?;
                     routed_by = Some(route);
                 }
                 None if create && let Some(id) = repeated => {
