@@ -13,7 +13,7 @@ def change(collection, name, **option):
 
 
 def await_two_passes(db):
-    db.witness.create_index("at", expireAfterSeconds=60, name="last.conversion")
+    db.witness.create_index("at", expireAfterSeconds=60)
     for _ in range(2):
         db.witness.insert_many(OLD)
         eventually(lambda: db.witness.count_documents({}) == 0, "a pass of expiry")
@@ -24,6 +24,7 @@ def test_neither_a_hashed_index_nor_a_copy_that_an_earlier_release_left_expires_
     db.hashed.create_index([("at", "hashed")], expireAfterSeconds=60)
     db.orphaned.create_index("at", name="age.conversion", unique=True, expireAfterSeconds=60)
     db.swapped_and_orphaned.create_index("at", name="at_1.conversion", expireAfterSeconds=60)
+    db.named_and_orphaned.create_index("at", name="age.conversion", expireAfterSeconds=60)
     for name, is_swapped in [("beside", False), ("swapped", True)]:
         db[name].create_index("at", name="age", unique=is_swapped, expireAfterSeconds=2**31 - 1)
         db[name].create_index("at", name="age.conversion", unique=not is_swapped, expireAfterSeconds=60)
@@ -55,6 +56,8 @@ def test_a_snapshot_from_before_a_conversion_keeps_its_duplicates(db):
         assert db.users.count_documents({}, session=session) == 2
         db.users.delete_one({"_id": 2})
         change(db.users, "login_1", unique=True)
+        for _ in range(5):
+            assert len(list(db.users.find({"login": "ada"}))) == 1
         for _ in range(3):
             assert len(list(db.users.find({"login": "ada"}, session=session))) == 2
 

@@ -6,7 +6,7 @@
 //!
 //! Invariant: the trial is derived from its index each time, so no command can name it, change it or leave it behind.
 //!
-//! It is stored as an index that is being built, so that format 30's routers give groups the same indexes.
+//! It is stored as an index that is being built. Format 30 would take it for a copy of its own, so a conversion waits for a gate.
 
 use bson::cstr;
 use waybill_document::{IndexSpec, Result, field, trusted};
@@ -70,9 +70,9 @@ impl CollectionEntry {
     pub fn expiring_indexes(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
         let built = self.indexes.iter().filter(|index| !index.building);
         let specs = built.map(|index| Ok((index.id, index.parsed()?))).collect::<Result<Vec<_>>>()?;
-        let is_spare = |spec: &IndexSpec| spec.is_stray_spare() || specs.iter().any(|(_, it)| spec.is_spare_of(it));
-        let expires = |spec: &IndexSpec| spec.lifetime().is_some() && !spec.pattern().is_hashed() && !is_spare(spec);
-        Ok(specs.iter().filter(|(_, spec)| expires(spec)).cloned().collect())
+        let expires =
+            |spec: &IndexSpec| spec.lifetime().is_some() && !spec.pattern().is_hashed() && !spec.may_be_spare();
+        Ok(specs.into_iter().filter(|(_, spec)| expires(spec)).collect())
     }
 
     /// As they are stored, and as groups keep them.

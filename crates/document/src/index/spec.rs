@@ -79,10 +79,9 @@ impl IndexSpec {
         self.name.strip_suffix(SPARE_SUFFIX) == Some(&other.name) && self.made_unique() == other.trial()
     }
 
-    /// Whether it looks like a spare even without its original, which may have been dropped, or be another collection's.
-    pub fn is_stray_spare(&self) -> bool {
-        let original = self.name.strip_suffix(SPARE_SUFFIX);
-        original.is_some_and(|name| self.unique || name == options::default_name(self.pattern.as_document()))
+    /// Only its name can tell, since its original may have been dropped, or be another collection's.
+    pub fn may_be_spare(&self) -> bool {
+        self.name.ends_with(SPARE_SUFFIX)
     }
 
     /// As it would be made in a collection with this default.

@@ -1,10 +1,11 @@
 //! `collMod` to unique. The catalog crate's `conversion` explains it. Once begun it is a build like any other, which goes by its
 //! collection's id, and which any router finishes.
 
-use waybill_catalog::{CollectionEntry, IndexChoice, IndexEntry};
+use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::Code;
+use waybill_protocol::{IndexId, VersionGate};
 
-use super::Ddl;
+use super::{Ddl, unfinished};
 use crate::error::{Cause, Result};
 use crate::operation::Operation;
 
@@ -32,27 +33,38 @@ impl Ddl {
             let index = entry.find_index(choice)?;
             let index = index.ok_or_else(|| Cause::new(Code::BadValue, "the _id index takes no options"))?;
             if let Some(trial) = index.conversion {
-                return self.see_build_through(entry, &[trial]).await.map(|()| true);
-            } else if self.drop_spares(entry, index).await? {
-                continue;
+                return self.see_conversion_through(entry, trial).await.map(|()| true);
             } else if index.parsed()?.is_unique() {
-                return self.tell_rules(entry).await.map(|()| false);
+                self.tell_rules(entry).await?;
+                return self.drop_spares(entry, index.id).await.map(|()| false);
             }
             let next = entry.begin_conversion(index)?;
+            if !VersionGate::CONVERSIONS_IN_PLACE.is_open_at(self.cluster_version().await?) {
+                let message = "collMod cannot make an index unique until the upgrade has been finalised: \
+                               run `waybill cluster finalize`, or create a unique index under another name";
+                return Err(Cause::new(Code::IllegalOperation, message));
+            }
             if !entry.moves.running.is_empty() && !std::mem::replace(&mut has_given_way, true) {
                 Box::pin(self.give_way_to_moves(entry)).await?;
             } else if self.store_entry(&next).await? {
-                return self.see_build_through(&next, &[next.last_index]).await.map(|()| true);
+                return self.see_conversion_through(&next, next.last_index).await.map(|()| true);
             }
         }
     }
 
-    /// Takes a step towards that, and says whether the index had any.
-    async fn drop_spares(&self, entry: &CollectionEntry, index: &IndexEntry) -> Result<bool, Cause> {
-        let spares = entry.spares_of(&[index.id])?;
-        if !spares.is_empty() {
-            self.remove_indexes(entry, &spares).await?;
+    async fn see_conversion_through(&self, entry: &CollectionEntry, trial: IndexId) -> Result<(), Cause> {
+        self.see_build_through(entry, &[trial]).await?;
+        self.drop_spares(entry, entry.subject_of(trial)).await.map_err(unfinished)
+    }
+
+    /// Only for an index that is unique by now. Until then, a spare may be all that keeps its keys so.
+    async fn drop_spares(&self, entry: &CollectionEntry, index: IndexId) -> Result<(), Cause> {
+        while let Some(route) = self.load_same(entry).await? {
+            let spares = route.entry().spares_of(&[index])?;
+            if spares.is_empty() || self.remove_indexes(route.entry(), &spares).await? {
+                break;
+            }
         }
-        Ok(!spares.is_empty())
+        Ok(())
     }
 }

@@ -555,6 +555,21 @@ fn a_conversion_that_meets_a_duplicate_changes_nothing_wherever_its_router_dies(
 }
 
 #[test]
+fn a_unique_copy_stays_until_its_index_is_unique_wherever_a_conversion_dies() {
+    let set_up = || {
+        let mut cluster = with_lifetime();
+        let copy = bytes(rawdoc! { "key": { "at": 1 }, "name": "at.conversion", "unique": true });
+        on(&mut cluster, 1, async |it| it.create_indexes(A, vec![copy]).await).unwrap();
+        cluster
+    };
+    die_at_every_step(set_up, convert, |cluster| {
+        assert_eq!(put(cluster, 2, A, rawdoc! { "_id": 2 }), Err(Code::DuplicateKey));
+        on(cluster, 2, convert).unwrap();
+        assert_eq!(index_names(&listing(cluster)[0]), ["_id_", "at"]);
+    });
+}
+
+#[test]
 fn no_change_is_acknowledged_to_an_index_whose_build_fails() {
     let set_up = || {
         let mut cluster = with_a();
@@ -644,6 +659,33 @@ fn a_command_of_several_steps_does_not_succeed_with_only_those_after_a_loss() {
     cluster.pass(3000);
     go_on.send(()).unwrap();
     assert_eq!(cluster.finish(pending).map_err(|error: Error| error.cause.code), Err(Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_command_fails_for_the_loss_of_another_group_only_if_its_writes_had_moved_there() {
+    for has_moved in [false, true] {
+        let mut cluster = Cluster::new(2);
+        put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+        let (other, name) = if cluster.documents(G0) == 0 { (G0, "g0") } else { (G1, "g1") };
+        let (go_on, told) = futures::channel::oneshot::channel();
+        let pending = cluster.start(0, async move |client| {
+            let mut operation = client.begin().await?;
+            operation.write(A, vec![insert(rawdoc! { "_id": 2 })], true).await?.remove(0).result?;
+            told.await.unwrap();
+            operation.write(A, vec![insert(rawdoc! { "_id": 3 })], true).await?.remove(0).result?;
+            Ok(())
+        });
+        cluster.pass(100);
+        if has_moved {
+            on(&mut cluster, 1, async move |it| it.move_range(A, RangeChoice::Everything, name).await).unwrap();
+        }
+        cluster.form_again(other);
+        crate::losses::accept_loss_of(&mut cluster, other);
+        cluster.pass(3000);
+        go_on.send(()).unwrap();
+        let failure = cluster.finish(pending).err().map(|error: Error| error.cause.code);
+        assert_eq!(failure, has_moved.then_some(Code::OutcomeUnknown));
+    }
 }
 
 #[test]

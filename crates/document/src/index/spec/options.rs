@@ -258,7 +258,7 @@ impl IndexSpec {
     }
 }
 
-pub(super) fn default_name(key: &RawDocument) -> String {
+fn default_name(key: &RawDocument) -> String {
     let part = |(path, order): (&str, Value)| match (order.str(), order.integer()) {
         (Some(kind), _) => format!("{path}_{kind}"),
         (_, Some(direction)) => format!("{path}_{direction}"),
