@@ -2,7 +2,7 @@
 
 use bson::{RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{KeyPattern, Result};
-use waybill_protocol::GroupId;
+use waybill_protocol::{CollectionId, GroupId};
 
 use crate::Layout;
 use crate::fields::number;
@@ -18,6 +18,13 @@ pub struct LostRanges {
 }
 
 impl LostRanges {
+    pub const RECORD_PREFIX: &str = "lost.";
+
+    /// Of the catalog's record of what this loss of the group took of the collection.
+    pub fn record_id(group: GroupId, loss: u32, collection: CollectionId) -> String {
+        format!("{}{}.{loss}.{}", Self::RECORD_PREFIX, crate::GroupEntry::name_of(group), collection.0)
+    }
+
     /// Absent if the group owns nothing in that layout.
     pub fn of(layout: &Layout, group: GroupId) -> Result<Option<Self>> {
         let mut layout = layout.clone();

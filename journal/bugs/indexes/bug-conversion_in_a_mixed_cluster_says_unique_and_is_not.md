@@ -10,4 +10,4 @@ The independent check of the fixes to definitions, 2027-01-09, found this. Durin
 
 **Cost.** Until `finalize`, the command is refused (20). A unique index can still be created under another name.
 
-**Test.** The script, which needs the old build. It now accepts that refusal, if the indexes are as they were, and then demands a conversion after `finalize`.
+**Test.** `a_conversion_waits_until_an_upgrade_is_finalised` in crates/router/tests/router/changes.rs. The script needs the old build. It now accepts that refusal, if the indexes are as they were, and then demands a conversion after `finalize`.

@@ -10,4 +10,4 @@ The independent check of the fixes to definitions, 2027-01-09, found this. It to
 
 **Cost.** Results still go one at a time into a capped target, or one with another unique key, or if the pipeline may change a field that is matched on.
 
-**Test.** The script, which needs the old build.
+**Test.** `merge_batches_its_writes_before_an_upgrade_is_finalised` in crates/router/tests/router/changes.rs.

@@ -18,14 +18,14 @@ use bson::raw::CString;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::{Collections, Counters};
 use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
 
 use super::Ddl;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
-const PREFIX: &str = "lost.";
+const PREFIX: &str = LostRanges::RECORD_PREFIX;
 const KEPT: &str = "deletionsKept";
 /// A history begins only once earlier transactions are settled, which may need another group's loss to be accepted first.
 const RECORDING_WAIT: Duration = Duration::from_secs(10);
@@ -116,16 +116,6 @@ impl Ddl {
         Ok(entry.is_temporary && !self.read_catalog(Counters, records).await?.is_empty())
     }
 
-    /// Whether the group's latest loss took ranges of the collection, and not just those that it has in this entry.
-    pub(crate) async fn lost_other_ranges(&self, group: &GroupEntry, entry: &CollectionEntry) -> Result<bool, Cause> {
-        let records = self.read_catalog(Counters, rawdoc! { "_id": record_id(group, group.losses, entry.id) }).await?;
-        let owned = LostRanges::of(&entry.layout, group.id)?.map(|ranges| ranges.to_document());
-        let lost = records.iter().flat_map(|it| ["before", "after"].map(|name| trusted(it).get_document(name)));
-        Ok(lost
-            .flatten()
-            .any(|lost| owned.as_ref().is_none_or(|owned| field(owned, "ranges") != field(lost, "ranges"))))
-    }
-
     /// For a lost group's entry, before its successor is listed.
     pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await
@@ -191,7 +181,7 @@ impl Ddl {
             if !self.load_groups().await?.iter().any(|it| stage(it) == stage(group)) {
                 return Ok(());
             }
-            let id = record_id(group, loss, entry.id);
+            let id = LostRanges::record_id(group.id, loss, entry.id);
             let now = self.tick();
             let time = bson::Timestamp { time: now.seconds(), increment: now.increment() };
             let change = rawdoc! {
@@ -210,8 +200,4 @@ fn ids_of_records(group: &str) -> RawDocumentBuf {
 
 fn consumer_for(group: &str) -> String {
     format!("lost-{group}")
-}
-
-fn record_id(group: &GroupEntry, loss: u32, collection: CollectionId) -> String {
-    format!("{PREFIX}{}.{loss}.{}", GroupEntry::name_of(group.id), collection.0)
 }

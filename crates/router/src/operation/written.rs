@@ -6,13 +6,14 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use bson::rawdoc;
 use smallvec::SmallVec;
-use waybill_catalog::Route;
-use waybill_document::Code;
+use waybill_catalog::SystemCollection::Counters;
+use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges, Route};
+use waybill_document::{Code, field, trusted};
 use waybill_protocol::GroupId;
 
 use super::Operation;
-use crate::ddl::Ddl;
 use crate::error::Cause;
 
 /// With what `successors_listed_by` was when the first write to it that ran was sent.
@@ -74,12 +75,23 @@ impl Operation {
             }
             for group in self.worker.load_groups().await? {
                 if incarnations.has_successor_since(group.id, since)
-                    && Ddl::of(&self.worker).lost_other_ranges(&group, route.entry()).await?
+                    && self.lost_other_ranges(&group, route.entry()).await?
                 {
                     return Ok(true);
                 }
             }
         }
         Ok(false)
+    }
+
+    /// Whether the group's latest loss took ranges of the collection, and not just those that it has in this entry.
+    async fn lost_other_ranges(&self, group: &GroupEntry, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let id = LostRanges::record_id(group.id, group.losses, entry.id);
+        let records = self.worker.read_catalog(Counters, rawdoc! { "_id": id }).await?;
+        let owned = LostRanges::of(&entry.layout, group.id)?.map(|ranges| ranges.to_document());
+        let lost = records.iter().flat_map(|it| ["before", "after"].map(|name| trusted(it).get_document(name)));
+        Ok(lost
+            .flatten()
+            .any(|lost| owned.as_ref().is_none_or(|owned| field(owned, "ranges") != field(lost, "ranges"))))
     }
 }

@@ -554,6 +554,18 @@ fn a_conversion_that_meets_a_duplicate_changes_nothing_wherever_its_router_dies(
     });
 }
 
+fn before_finalizing() -> Cluster {
+    Cluster::configured(1, |config| waybill_router::Config { newest_format: 30, ..config })
+}
+
+#[test]
+fn a_conversion_waits_until_an_upgrade_is_finalised() {
+    let mut cluster = before_finalizing();
+    on(&mut cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await).unwrap();
+    assert_eq!(on(&mut cluster, 0, convert), Err(Code::IllegalOperation));
+    (1..3).for_each(|id| put(&mut cluster, 2, A, rawdoc! { "_id": id }).unwrap());
+}
+
 #[test]
 fn a_unique_copy_stays_until_its_index_is_unique_wherever_a_conversion_dies() {
     let set_up = || {
@@ -686,6 +698,18 @@ fn a_command_fails_for_the_loss_of_another_group_only_if_its_writes_had_moved_th
         let failure = cluster.finish(pending).err().map(|error: Error| error.cause.code);
         assert_eq!(failure, has_moved.then_some(Code::OutcomeUnknown));
     }
+}
+
+#[test]
+fn merge_batches_its_writes_before_an_upgrade_is_finalised() {
+    let mut cluster = before_finalizing();
+    (0..30).for_each(|id| put(&mut cluster, 0, A, rawdoc! { "_id": id }).unwrap());
+    put(&mut cluster, 0, B, rawdoc! { "_id": 7 }).unwrap();
+    cluster.requests.clear();
+    let merge = [bytes(rawdoc! { "$merge": "b" })];
+    on(&mut cluster, 0, async move |it| it.aggregate(A, &merge, None, Batching::default()).await.map(drop)).unwrap();
+    assert!(cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Write(_))).count() < 10);
+    assert_eq!(contents(&mut cluster)[B], Vec::from_iter(0..30));
 }
 
 #[test]
