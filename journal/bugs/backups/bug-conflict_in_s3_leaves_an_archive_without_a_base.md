@@ -10,4 +10,4 @@
 
 **Fix.** With no object there, it uploads again, and fails after five tries. It costs nothing.
 
-**Test.** The bug's script, which `make test` runs. Its stand-in for S3 has learned `HEAD`, which the archiver now uses.
+**Test.** The bug's script, which `make test` runs. Its stand-in for S3 has learned `HEAD`, which the archiver now uses. It passed already once [the archiver looked for what it claims](bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md), so no test needs this fix alone.
