@@ -26,7 +26,17 @@ impl Operation {
     /// Whether a provisional collection does not exist, as this command sees it.
     pub(crate) async fn is_unmade(&self, route: &Route) -> Result<bool, Cause> {
         let is_own = self.transaction().is_some_and(|it| it.new_collections.contains(&route.entry().id));
-        Ok(!is_own && self.worker.is_unused(route.entry()).await?)
+        if is_own || !self.worker.is_unused(route.entry()).await? {
+            return Ok(false);
+        }
+        // A successor cannot say whether its predecessor had used it.
+        let group = route.entry().layout.ranges[0].group;
+        if let Some(time) = self.snapshot()
+            && self.worker.may_be_successor_since(group, route.entry().id, time)
+        {
+            self.worker.check_listed_at(group, time).await?;
+        }
+        Ok(true)
     }
 
     /// As `route`, but it gives that of a provisional collection which does not exist yet.
