@@ -220,11 +220,21 @@ impl Coordinator {
                     page.numbers.iter().any(|&(session, highest)| session == id.session && id.number <= highest);
                 Ok(())
             };
-            let epoch = self.process().epochs.current().stored();
-            let late = rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": epoch } };
-            self.walk_catalog(SystemCollection::LossWatermarks, late, look).await?;
+            self.walk_catalog(SystemCollection::LossWatermarks, self.only_late(), look).await?;
         }
         Ok(is_reported)
+    }
+
+    fn only_late(&self) -> RawDocumentBuf {
+        rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": self.epochs().current().stored() } }
+    }
+
+    fn only_old(&self) -> RawDocumentBuf {
+        let recorded = rawdoc! { "$or": [{ "page": { "$exists": true } }, { "reserved": { "$exists": true } }] };
+        match self.group_incarnations().has_successors() {
+            true => rawdoc! { "$or": [recorded, self.only_late()] },
+            false => recorded,
+        }
     }
 
     pub(super) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
@@ -250,20 +260,20 @@ impl Coordinator {
         &self,
         after: Option<i64>,
     ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
-        let mut filter = only_old();
+        // This router may not have heard of the loss yet.
+        self.load_groups().await?;
+        let mut filter = self.only_old();
         after.into_iter().for_each(|after| filter.append(cstr!("_id"), rawdoc! { "$gt": after }));
         let Some(document) = self.read_catalog_page(SystemCollection::LossWatermarks, filter, 1).await?.pop() else {
             return Ok(None);
         };
         let ids = match trusted(&document).get_binary("reserved") {
             Ok(page) => {
-                // This router may not have heard of the loss yet.
-                self.load_groups().await?;
                 let sessions = reservations_in(page.bytes)?.into_iter().map(|(session, _)| session);
                 self.consult_loss_watermarks(|old| sessions.filter_map(|it| old.reserved.highest(it)).collect()).await?
             }
             Err(_) => {
-                let numbers = page_in(&document, "page")?.numbers.into_iter();
+                let numbers = old_page_in(&document)?.numbers.into_iter();
                 numbers.map(|(session, number)| TransactionId { session, number }).collect()
             }
         };
@@ -448,13 +458,13 @@ impl Coordinator {
                 old.reserved.merge(reservations_in(page.bytes)?);
                 return Ok(());
             }
-            let page = page_in(&document, "page")?;
+            let page = old_page_in(&document)?;
             raise(&mut old.by_session, page.numbers);
             raise(&mut old.claimed, page.claimed);
             old.blind.extend(page.blind);
             Ok(())
         };
-        let heeded = rawdoc! { "$or": [only_old(), { "ended": { "$exists": true } }] };
+        let heeded = rawdoc! { "$or": [self.only_old(), { "ended": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
         if !old.blind.is_empty() && Rule::HeedUsedNumbers.holds() {
             let note = async |document: Document| {
@@ -477,8 +487,8 @@ impl Coordinator {
     }
 }
 
-fn only_old() -> RawDocumentBuf {
-    rawdoc! { "$or": [{ "page": { "$exists": true } }, { "reserved": { "$exists": true } }] }
+fn old_page_in(document: &Document) -> Result<Page, Cause> {
+    page_in(document, if trusted(document).get("page")?.is_some() { "page" } else { "unseated" })
 }
 
 fn reservations_in(page: &[u8]) -> Result<Vec<(SessionId, Reservation)>, Cause> {
