@@ -15,6 +15,8 @@ use crate::client::{ADMIN, Batch, Client};
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
 const WRITTEN: &str = "written";
+/// The `_id` of the marker which says that a backup's outcomes are incomplete.
+const INCOMPLETE: &str = "unknown";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Sent {
@@ -68,7 +70,7 @@ fn send_outcomes(
     file: &DataFile,
     sent: Sent,
 ) -> Result<()> {
-    let mut send = |batch: Batch| {
+    let send = |client: &mut Client, batch: Batch| {
         client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
     };
     let (name, mut batch) = (name_of(sums, manifest), Batch::default());
@@ -83,6 +85,10 @@ fn send_outcomes(
                     .or_insert_with(|| Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into());
             }
         }
+        // The cluster that had the loss knows which outcomes that has put in doubt.
+        if outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) && is_of_this_cluster(client, manifest)? {
+            return Ok(());
+        }
         outcome.insert("backup", &name);
         let is_certain = outcome.get_bool("certain").unwrap_or(false);
         if sent == Sent::Certain && !is_certain {
@@ -95,12 +101,12 @@ fn send_outcomes(
         }
         let document = RawDocumentBuf::try_from(&outcome)?;
         if !batch.has_room_for(&document) {
-            send(std::mem::take(&mut batch))?;
+            send(client, std::mem::take(&mut batch))?;
         }
         batch.push(document);
         Ok(())
     })?;
-    send(batch)
+    send(client, batch)
 }
 
 /// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
