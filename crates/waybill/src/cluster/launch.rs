@@ -151,7 +151,10 @@ pub(crate) fn pid(layout: &Layout, process: &Process) -> Option<i32> {
 
 /// Asks each process to stop, and kills those that do not.
 pub(crate) fn stop(layout: &Layout, processes: &[Process]) -> anyhow::Result<()> {
-    end(layout, processes, Signal::INT, STOP_TIME_MAX)
+    // Routers go first, since one that cannot report to the catalog counts as killed.
+    let (routers, nodes): (Vec<_>, Vec<_>) = processes.iter().cloned().partition(|it| it.group().is_none());
+    let routers_ended = end(layout, &routers, Signal::INT, STOP_TIME_MAX);
+    end(layout, &nodes, Signal::INT, STOP_TIME_MAX).and(routers_ended)
 }
 
 /// Like `stop`, but a router first sees its clients off.
