@@ -8,6 +8,7 @@ use waybill_storage::{CheckpointFile, LogFiles, LogPosition, MarkFile, ReplicaSt
 
 use crate::Replica;
 use crate::message::{Body, ChunkId, Offer};
+use crate::resync::DONOR_SILENCE;
 
 pub(crate) struct Donation {
     checkpoint: u64,
@@ -86,7 +87,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn tend_donation(&mut self) {
-        if self.donation.as_ref().is_some_and(|donation| self.now - donation.used_at > IDLE_MAX) {
+        // A member that found this one slow tries every other donor before it comes back.
+        let idle_max = IDLE_MAX.max(self.election_timeouts(DONOR_SILENCE * self.group_size() as f64));
+        if self.donation.as_ref().is_some_and(|donation| self.now - donation.used_at > idle_max) {
             self.drop_donation();
         }
     }

@@ -63,7 +63,7 @@ const CHECK_DISCOUNT: u32 = 8;
 const BURST: Duration = Duration::from_millis(10);
 // In election timeouts.
 const RESEND: f64 = 1.0;
-const DONOR_SILENCE: f64 = 5.0;
+pub(crate) const DONOR_SILENCE: f64 = 5.0;
 
 impl Resync {
     pub(crate) fn next_fetch(&self) -> Option<Instant> {
