@@ -37,6 +37,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A bad CSV row had the wrong number after blank lines](backups/bug-import_reports_the_wrong_csv_row_after_blank_lines.md) | 2027-01-09 | fixed |
 | [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
 | [A broken connection emptied MongoDB's time series](backups/bug-import_drop_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
+| [A conflict in S3 left an archive without a base](backups/bug-conflict_in_s3_leaves_an_archive_without_a_base.md) | 2027-01-09 | fixed |
 | [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
 | [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
@@ -142,11 +143,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two entries of a global index that collided hid a document](indexes/bug-colliding_entries_hide_a_document.md) | 2027-01-05 | fixed |
 | [`$out` threw away its target's new index and validator](indexes/bug-out_discards_new_unique_index.md) | 2027-01-05 | fixed |
 | [`createIndexes` was told that it had failed, though its index lived on in another database](indexes/bug-create_indexes_misses_an_heir_in_another_database.md) | 2027-01-05 | fixed |
+| [A conversion in a mixed cluster said unique, and was not](indexes/bug-conversion_in_a_mixed_cluster_says_unique_and_is_not.md) | 2027-01-09 | fixed |
 | [A hashed index expired documents](indexes/bug-hashed_ttl_index_deletes_what_mongodb_keeps.md) | 2027-01-09 | fixed |
+| [A leftover copy of a named TTL index went on deleting](indexes/bug-leftover_copy_of_a_named_ttl_index_goes_on_deleting.md) | 2027-01-09 | fixed |
 | [A new shard key passed `prepareUnique`](indexes/bug-new_shard_key_passes_prepare_unique.md) | 2027-01-09 | fixed |
 | [A refused conversion expired another collection's documents](indexes/bug-refused_conversion_expires_another_collections_documents.md) | 2027-01-09 | fixed |
+| [A repeated conversion dropped the only unique index](indexes/bug-repeated_conversion_drops_the_only_unique_index.md) | 2027-01-09 | fixed |
+| [A snapshot lost a document once its index was made unique](indexes/bug-snapshot_loses_a_document_once_its_index_is_made_unique.md) | 2027-01-09 | fixed |
 | [An index dropped during its conversion went on expiring](indexes/bug-index_dropped_during_its_conversion_goes_on_expiring.md) | 2027-01-09 | fixed |
 | [An interrupted conversion kept the old lifetime](indexes/bug-interrupted_conversion_keeps_the_old_lifetime.md) | 2027-01-09 | fixed |
+| [An old primary hid a document from a snapshot after a conversion](indexes/bug-old_primary_hides_a_document_from_a_snapshot_after_a_conversion.md) | 2027-01-09 | fixed |
+| [An old router hid a converted index, and dropped its lifetime](indexes/bug-old_router_hides_a_converted_index_and_drops_its_lifetime.md) | 2027-01-09 | fixed |
 | [An open transaction passed `prepareUnique`](indexes/bug-open_transaction_passes_prepare_unique.md) | 2027-01-09 | fixed |
 | [Making an index unique undid a longer lifetime](indexes/bug-unique_conversion_undoes_a_longer_lifetime.md) | 2027-01-09 | fixed |
 | [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
@@ -224,11 +231,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | open |
 | [An ID that was called aborted begins again after a loss](lost-groups/bug-refused_id_begins_again_after_a_loss.md) | 2027-01-08 | partly fixed |
 | [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
+| [A `$merge` across a move and a loss succeeded with a part](lost-groups/bug-merge_across_a_move_and_a_loss_succeeds_with_a_part.md) | 2027-01-09 | fixed |
+| [A backup called a write that was reported late aborted](lost-groups/bug-backup_calls_a_write_that_was_reported_late_aborted.md) | 2027-01-09 | fixed |
 | [A backup left out a range whose move the catalog had forgotten](lost-groups/bug-backup_leaves_out_a_range_whose_move_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
+| [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | open |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
+| [A retry ran again though its router had reported it](lost-groups/bug-retry_runs_again_though_its_router_has_reported_it.md) | 2027-01-09 | fixed |
+| [A slow router calls a restored commit transient](lost-groups/bug-restored_commit_is_called_transient_by_a_slow_router.md) | 2027-01-09 | open |
+| [A snapshot from before a loss missed a new collection](lost-groups/bug-snapshot_from_before_a_loss_misses_a_new_collection.md) | 2027-01-09 | fixed |
 | [A status turns from committed to aborted after a loss](lost-groups/bug-status_turns_from_committed_to_aborted_after_a_loss.md) | 2027-01-09 | fixed |
 | [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A token from a lost history skipped writes after a vouching](lost-groups/bug-token_from_lost_history_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
@@ -239,9 +252,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
+| [An election of the catalog just after a loss stalls healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | open |
+| [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | open |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
+| [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
+| [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
 
 ## Operations
@@ -304,6 +321,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
 | [`$merge` applied its results out of order](queries/bug-merge_applies_its_results_out_of_order.md) | 2027-01-09 | fixed |
 | [`$merge` made duplicates once its index was dropped](queries/bug-merge_makes_duplicates_once_its_index_is_dropped.md) | 2027-01-09 | fixed |
+| [`$merge` was many times slower until an upgrade was finalised](queries/bug-merge_is_many_times_slower_until_an_upgrade_is_finalised.md) | 2027-01-09 | fixed |
 | [`$merge`'s pipeline used the target's collation](queries/bug-merge_pipeline_uses_the_wrong_collation.md) | 2027-01-09 | fixed |
 
 ## Replication
@@ -326,9 +344,11 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
 | [A history that was given up passes for having caught up](replication/bug-given_up_history_passes_for_caught_up.md) | 2027-01-09 | fixed |
+| [A new router followed the replaced machines of a group that was once vouched for](replication/bug-new_router_follows_replaced_machines_of_a_group_once_vouched_for.md) | 2027-01-09 | fixed |
 | [A primary that stalled in step with its heartbeat kept the lead](replication/bug-primary-stalls-in-step-with-its-heartbeat.md) | 2027-01-09 | fixed |
 | [A replaced machine and two failed disks elected as the group that they once were](replication/bug-replaced_machine_and_two_failed_disks_of_five_lose_writes.md) | 2027-01-09 | fixed |
 | [A replaced node took its place back from an empty directory](replication/bug-replaced_node_takes_its_place_back_from_an_empty_directory.md) | 2027-01-09 | fixed |
+| [A resync passed over slow donors for ever](replication/bug-resync_passes_over_slow_donors_for_ever.md) | 2027-01-09 | fixed |
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
@@ -486,6 +506,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A large insert into a capped collection starved](storage/bug-large_insert_into_a_capped_collection_starves.md) | 2027-01-09 | fixed |
 | [A large insert into a capped collection took minutes](storage/bug-large_insert_into_a_capped_collection_takes_minutes.md) | 2027-01-09 | fixed |
 | [A refused insert evicted from a capped collection](storage/bug-refused_insert_evicts_from_a_capped_collection.md) | 2027-01-09 | fixed |
+| [A timed-out insert leaves a capped collection past its cap](storage/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | open |
+| [An upsert into a capped collection changed the oldest match for the newest](storage/bug-upsert_into_a_capped_collection_changes_the_oldest_match_for_the_newest.md) | 2027-01-09 | fixed |
 | [An upsert into a large capped collection was refused](storage/bug-upsert_into_a_large_capped_collection_is_refused.md) | 2027-01-09 | fixed |
 
 ## Transactions

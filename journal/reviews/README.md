@@ -4,17 +4,31 @@
 
 Checks and hunts, and the tools that they used.
 
+## Backups
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
+
+## Indexes
+
+| Page | Date | Status |
+|---|---|---|
+| [A check of conversions to unique, capped collections, `$merge` and `$out`](check-of-the-fixes-to-definitions.md) | 2027-01-09 | record |
+
 ## Lost groups
 
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
 | [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
+| [Statuses and numbers after a lost group](check-of-the-fixes-to-statuses.md) | 2027-01-09 | record |
 
 ## Operations
 
 | Page | Date | Status |
 |---|---|---|
+| [An independent check of the fixes to archives, resumed restores and lost groups](check-of-the-fixes-to-archives-and-restores.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
 ## Queries
@@ -31,6 +45,7 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
 | [Check of the model of five](check-of-the-model-of-five.md) | 2027-01-08 | record |
+| [A check of the rules for outdated memberships](check-of-the-fixes-to-replaced-machines.md) | 2027-01-09 | record |
 
 ## Security
 
