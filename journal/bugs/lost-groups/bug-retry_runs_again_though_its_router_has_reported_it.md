@@ -10,3 +10,6 @@
 write that went unclaimed just after the loss may count as old too.
 
 **Test.** `tests/bugs/retry_runs_again_though_its_router_has_reported_it.py`.
+
+**A regression of the fix.** A router that had not yet heard of an accepted loss noted a new write in the old epoch, reported it, and then refused it with `OutcomeUnknown`.
+The script `replayed_transaction_makes_a_later_commit_aborted` met that every time. A router that sees a group formed again now looks at the catalog, for 0.2 s at most, before it notes an unclaimed write.

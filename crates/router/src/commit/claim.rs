@@ -10,6 +10,8 @@
 //! A retryable write claims its number too, as if it were committing. But it must be served while only its own group
 //! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reports`.
 
+use std::time::Duration;
+
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId, request};
@@ -20,6 +22,8 @@ use super::canvass::Canvass;
 use super::status::{Shown, Sought};
 use crate::error::Cause;
 
+/// Short, since a write must not wait for the catalog to elect.
+const LISTING_WAIT: Duration = Duration::from_millis(200);
 impl Coordinator {
     /// For an attempt's first statement. An error promises nothing.
     pub(crate) async fn claim_to_start(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
@@ -93,6 +97,11 @@ impl Coordinator {
                 if has_majority {
                     self.note_used(id)
                 } else {
+                    // If a loss has been accepted already, this write must not be reported as one from before it.
+                    if self.is_any_group_usurped() {
+                        let listed = std::pin::pin!(Box::pin(self.load_groups()));
+                        self.until(self.now().instant + LISTING_WAIT, listed).await;
+                    }
                     self.note_unclaimed(id)
                 }
                 return self.check_registered().await;
