@@ -24,7 +24,7 @@ pub(super) struct Patrol {
 impl Patrol {
     /// Fails with `Spoiled` if it finds that something from this base to the segment `last` has gone.
     pub(super) fn take_turn(&mut self, archive: &Archive, base: u64, last: u64) -> Result<()> {
-        if base != self.base || self.has_passed(last) {
+        if base != self.base {
             *self = Self { next_segment: base, chunks: Vec::new(), base };
         }
         archive.check_has_base(base)?;
@@ -35,6 +35,10 @@ impl Patrol {
                 None => self.read_next(archive)?,
             }
             looks += 1;
+        }
+        // By the next turn there will be another segment, so only now can a round be seen to have ended.
+        if self.has_passed(last) {
+            self.next_segment = base;
         }
         Ok(())
     }
