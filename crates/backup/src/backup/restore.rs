@@ -301,7 +301,10 @@ impl<'a> Restore<'a> {
     fn count_opened(&mut self, marked: &Loaded, holdings: &Holdings) -> Result<Option<usize>> {
         let parts = Vec::from_iter(self.parts(&marked.run));
         let names = Vec::from_iter(parts.iter().map(|Part { staged, real, .. }| Names { staged, real }));
-        let renames = LoadProgress::read(&mut self.client, &marked.run)?.renames();
+        let noted = LoadProgress::read(&mut self.client, &marked.run)?.renames();
+        // The marker is alone only once `publish` has done everything else, and has dropped the notes too.
+        let is_tidied = list_names(&mut self.client, STAGING)? == [marked.marker().name];
+        let renames = if is_tidied { Some(Renames::Ended) } else { noted };
         count_opened(&names, holdings, self.digest_ids(&marked.run, holdings) == marked.ids, renames)
     }
 
