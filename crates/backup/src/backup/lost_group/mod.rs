@@ -178,7 +178,7 @@ impl<'a> Repair<'a> {
         collection: &Collection,
         deletions: &Mutex<Deletions>,
     ) -> Result<bool> {
-        let (named, namespace) = (format!("named_{}", self.key_of(MANIFEST)), loss.namespace());
+        let (named, namespace) = (self.named_mark(), loss.namespace());
         let mut files = collection.files.clone();
         files.retain(|file| !self.progress_of(loss, file).is_finished(file.documents));
         if files.is_empty() && loss.is_marked(&named) && loss.is_marked(REPAIRED) {
@@ -254,6 +254,10 @@ impl<'a> Repair<'a> {
                 match survey.judge(&document)? {
                     Verdict::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
                     Verdict::WasDeleted => _ = self.tally.deleted.fetch_add(1, Relaxed),
+                    // `name_doubts` will not run again, and this one was not in doubt when it did.
+                    Verdict::InDoubt(doubt) if loss.is_marked(&self.named_mark()) => {
+                        self.tally.problems.report(label(loss, &document), doubt)
+                    }
                     Verdict::InDoubt(_) => {}
                     Verdict::PutBack | Verdict::PutBackBesideTwin => {
                         batch.push(document);
@@ -348,6 +352,11 @@ impl<'a> Repair<'a> {
 
     fn progress_of<'b>(&self, loss: &'b Loss, file: &DataFile) -> FileProgress<'b> {
         FileProgress::read(loss, self.key_of(&file.path).to_owned())
+    }
+
+    /// A loss has it once this backup's doubts have been named.
+    fn named_mark(&self) -> String {
+        format!("named_{}", self.key_of(MANIFEST))
     }
 
     /// By its contents, so that no other backup's file has it.
