@@ -31,6 +31,8 @@ def require_gone(bug):
         pytest.skip(f"needs {MEMORY_GIB} GiB of free memory")
     if "upgrade" in bug.notes and "WAYBILL_OLD" not in os.environ:
         pytest.skip("needs a build of the last release, in WAYBILL_OLD")
+    if "alone" in bug.notes:
+        pytest.skip(f"needs the machine to itself: make drill NAME=bugs ARGS={bug.name}")
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     # A script that failed to set its scene has said nothing of the product. A verdict is never asked for again.
     for _ in range(STAGINGS_MAX):
