@@ -18,6 +18,9 @@ The catalog goes the other way: it adopts the latest copy of each entry that the
 **A wrong guess.** A group that has forgotten a shard key has no listing by it, and its next move would copy nothing. We first had the router notice that, and list
 the documents. Our test then lost them all: a move's own `Install` came first, and hid the difference. So whatever compares two definitions is now in the group (`shard/src/data/departures.rs`).
 
+**Two more.** We let a group be reconciled [before the catalog](../bugs/lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md), and took it that
+[a recipient still has its range](../bugs/lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md). Both deleted documents.
+
 **Cost.** A vouched group serves only once a router has reached the catalog, with a few requests for each collection. Its global indexes are rebuilt even if its disk was current.
 Ever after, a definition that it lacks is checked with the catalog before it is installed. A cluster that was vouched for under 0.3.0 is reconciled once, at its upgrade. None of this was measured.
 

@@ -151,6 +151,11 @@ impl Store for RocksStore {
         Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some(versions) }))
     }
 
+    fn set_copy_aside(&self) -> Result<(), StoreError> {
+        let everything = GivenUp { first: None, end: self.applied()? };
+        given_up::write(&self.directories, self.database(), everything, &mut std::iter::empty())
+    }
+
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
         self.database()?.reader().holds_at_least(scan, rows)
     }

@@ -114,6 +114,11 @@ pub trait Store {
         None
     }
 
+    /// Durably keeps a copy of every row, for an operator to read. A store without files has nowhere to keep one.
+    fn set_copy_aside(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// About how much room these rows take, found without reading them. Zero if the store cannot tell.
     fn estimate_bytes(&self, _: Scan<'_>) -> Result<u64, StoreError> {
         Ok(0)

@@ -210,3 +210,22 @@ fn a_request_that_waits_for_a_reconciliation_ends_as_in_any_outage() {
     cluster.heal();
     assert_eq!(ids(&mut cluster, 0, rawdoc! { "site": 0 }), [0]);
 }
+
+#[test]
+fn a_donor_takes_no_write_before_the_catalog_has_heard_from_every_group() {
+    let mut cluster = Cluster::with_stock();
+    forgetting(&mut cluster, G0, |cluster| {
+        forgetting(cluster, CATALOG, |cluster| {
+            move_site(cluster, 0, "g1");
+            cluster.lose(|group, request| match request {
+                Request::Transfer(step) if group == G2 && matches!(**step, Transfer::ListUsage(_)) => Lose::Request,
+                _ => Lose::Nothing,
+            });
+        });
+    });
+    let write = async |client: Client| client.write(insert(rawdoc! { "_id": 7, "site": 0 })).await;
+    let is_acknowledged = cluster.run(2, write).is_ok();
+    cluster.heal();
+    cluster.pass(5000);
+    assert!(!is_acknowledged || ids(&mut cluster, 1, rawdoc! { "site": 0 }) == [0, 7]);
+}

@@ -1,6 +1,7 @@
 //! Ranges that a group gave away, and has forgotten giving away since an operator vouched for an old disk.
 //!
 //! Invariant: whichever way a definition takes keys from a group, their documents are hidden and swept from then on.
+//! They may be the last copies, so the store is set aside first.
 //!
 //! A group that has forgotten the shard key has no listing by it either. So its sweep goes through every document, and lists them.
 

@@ -180,6 +180,17 @@ fn install_definition(
         // A document that was committed after its sweep would be shown.
         txns.await_whole_commits(env, id, Timestamp::MAX)?;
     }
+    if departed.iter().any(|sweep| sweep.keys.contains(&sweep.keys.start)) {
+        // The recipient may have forgotten the move too, and then these documents are nowhere else.
+        match store.set_copy_aside() {
+            Err(StoreError::Full) => return Err(Wait::Until(env.now().instant + PAUSE_MAX).into()),
+            kept => kept?,
+        }
+        tracing::warn!(
+            namespace = collection.namespace,
+            "this group had forgotten giving a range away, and has set its documents aside: read them with `waybill given-up`"
+        );
+    }
     redefine(env, log, data, txns, waiters, migrations, jobs, collection.clone())?;
     data.sweep_departures(env, log, id, departed);
     Ok(placement(log, collection))

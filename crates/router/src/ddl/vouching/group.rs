@@ -18,10 +18,22 @@ const BUILD_PATIENCE: Duration = Duration::from_millis(200);
 const FENCED_VERSION: u64 = 1 << 40;
 
 impl Ddl {
+    /// The catalog comes first. Otherwise the group could take writes to a range that the catalog then learns has moved.
     pub(super) async fn reconcile_group(&self, group: GroupId) -> Result<(), Cause> {
         if !self.load_groups().await?.iter().any(|listed| listed.id == group) {
             return Ok(());
         }
+        loop {
+            let term = self.term(GroupId::CATALOG);
+            self.reconcile(GroupId::CATALOG).await?;
+            self.tell_of_every_entry(group).await?;
+            if !self.term(GroupId::CATALOG).was_vouched_since(term) {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn tell_of_every_entry(&self, group: GroupId) -> Result<(), Cause> {
         // In this order, since a collection is in the catalog before it is in any group.
         let versions = self.versions_in(group).await?;
         let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsors": { "$exists": true } }] };
