@@ -56,6 +56,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
 | [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
+| [A restore killed as it tidied up erased later writes](backups/bug-restore_killed_as_it_tidies_up_erases_later_writes.md) | 2027-01-09 | fixed |
 | [A restore that had been given up was carried on](backups/bug-restore_that_was_given_up_later_restores_only_some_collections.md) | 2027-01-09 | fixed |
 | [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
 | [A restore to a second took users from after it](backups/bug-restore_to_a_second_takes_users_from_after_it.md) | 2027-01-09 | fixed |
@@ -87,6 +88,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
 | [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
 | [One update stopped the archive for good](backups/bug-one_update_stops_the_archive_for_good.md) | 2027-01-09 | fixed |
+| [The archiver looked for each object only once](backups/bug-archiver_never_looks_again_for_what_its_store_has_lost.md) | 2027-01-09 | fixed |
 | [The archiver reported health after its store was emptied](backups/bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md) | 2027-01-09 | fixed |
 | [The archiver reported health beside an unfinished restore](backups/bug-archiver_reports_health_beside_an_unfinished_restore.md) | 2027-01-09 | fixed |
 | [The quotation marks of a TSV file were stored](backups/bug-import_stores_the_quotes_of_a_tsv_file.md) | 2027-01-09 | fixed |
@@ -236,10 +238,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A backup left out a range whose move the catalog had forgotten](lost-groups/bug-backup_leaves_out_a_range_whose_move_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
+| [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
 | [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | open |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
 | [A retry ran again though its router had reported it](lost-groups/bug-retry_runs_again_though_its_router_has_reported_it.md) | 2027-01-09 | fixed |
+| [A second restore of a lost group passed over a new doubt](lost-groups/bug-lost_group_restore_run_again_skips_a_doubt_in_silence.md) | 2027-01-09 | fixed |
 | [A slow router calls a restored commit transient](lost-groups/bug-restored_commit_is_called_transient_by_a_slow_router.md) | 2027-01-09 | open |
 | [A snapshot from before a loss missed a new collection](lost-groups/bug-snapshot_from_before_a_loss_misses_a_new_collection.md) | 2027-01-09 | fixed |
 | [A status turns from committed to aborted after a loss](lost-groups/bug-status_turns_from_committed_to_aborted_after_a_loss.md) | 2027-01-09 | fixed |
@@ -251,6 +255,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A write after a vouching went into a dropped collection](lost-groups/bug-write_after_vouching_goes_into_a_dropped_collection.md) | 2027-01-09 | fixed |
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
+| [An adopted global index lacked a vouched group's entries](lost-groups/bug-adopted_global_index_lacks_a_vouched_groups_entries.md) | 2027-01-09 | fixed |
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
 | [An election of the catalog just after a loss stalls healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | open |
 | [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | open |
@@ -258,6 +263,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
+| [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
 

@@ -21,6 +21,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
+| [A check of reconciling after a vouching, and of rivals and donors](check-of-the-fixes-to-vouching.md) | 2027-01-09 | record |
 | [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
 | [Statuses and numbers after a lost group](check-of-the-fixes-to-statuses.md) | 2027-01-09 | record |
 

@@ -1,6 +1,6 @@
 # An adopted global index lacked a vouched group's entries
 
-*2027-01-09 · lost-groups · open*
+*2027-01-09 · lost-groups · fixed*
 
 **Found by** the independent check of the fixes to vouching, 2027-01-09.
 

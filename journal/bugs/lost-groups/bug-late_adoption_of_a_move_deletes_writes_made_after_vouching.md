@@ -1,6 +1,6 @@
 # A move that the catalog adopted late deleted writes made after a vouching
 
-*2027-01-09 · lost-groups · open*
+*2027-01-09 · lost-groups · fixed*
 
 **Found by** the independent check of the fixes to vouching, 2027-01-09.
 

@@ -1,6 +1,6 @@
 # Vouching for both ends of a move deleted the last copy of a range
 
-*2027-01-09 · lost-groups · open*
+*2027-01-09 · lost-groups · fixed*
 
 **Found by** the independent check of the fixes to vouching, 2027-01-09.
 
