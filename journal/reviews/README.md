@@ -9,6 +9,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
+| [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
 
 ## Indexes
 
