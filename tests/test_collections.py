@@ -138,7 +138,18 @@ def test_documents_expire_by_their_earliest_date(db, sharded):
     eventually(lambda: sharded.count_documents({}) == len(kept) - 1, "the new lifetime takes effect")
 
 
-def test_figures_are_real(client, db, collection):
+@pytest.fixture
+def undisturbed():
+    """A store estimates sizes from the mean of its recent rows, so other tests' large documents must not be among those."""
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client:
+        yield client
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_figures_are_real(undisturbed, is_sharded):
+    client, db = undisturbed, undisturbed.shop
+    collection = shard(db.things) if is_sharded else db.things
     documents = [{"_id": key, "label": f"{key:0300}"} for key in range(2000)]
     collection.insert_many(documents)
     collection.delete_many({"_id": {"$lt": 500}})
@@ -158,13 +169,11 @@ def test_figures_are_real(client, db, collection):
 
 
 @pytest.mark.waybill_only
-def test_a_large_collections_figures_are_right_too():
-    """A store estimates sizes from the mean of its recent rows, so other tests' large documents must not be among those."""
-    with Cluster.running(groups=2) as cluster, cluster.router(0) as client:
-        sharded = shard(client.shop.things)
-        sharded.insert_many(({"_id": key} for key in range(110_000)), ordered=False)
-        sharded.delete_many({"_id": {"$lt": 1000}})
-        stats = client.shop.command("collStats", sharded.name)
+def test_a_large_collections_figures_are_right_too(undisturbed):
+    sharded = shard(undisturbed.shop.things)
+    sharded.insert_many(({"_id": key} for key in range(110_000)), ordered=False)
+    sharded.delete_many({"_id": {"$lt": 1000}})
+    stats = undisturbed.shop.command("collStats", sharded.name)
     assert (stats["count"], stats["size"]) == (109_000, 109_000 * len(bson.encode({"_id": 0})))
     assert stats["size"] / 10 < stats["storageSize"] < stats["size"] * 20
 

@@ -515,6 +515,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A timed-out insert leaves a capped collection past its cap](storage/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | open |
 | [An upsert into a capped collection changed the oldest match for the newest](storage/bug-upsert_into_a_capped_collection_changes_the_oldest_match_for_the_newest.md) | 2027-01-09 | fixed |
 | [An upsert into a large capped collection was refused](storage/bug-upsert_into_a_large_capped_collection_is_refused.md) | 2027-01-09 | fixed |
+| [Two tests of sizes failed by chance](storage/bug-tests-of-sizes-fail-by-chance.md) | 2027-01-09 | fixed |
 
 ## Transactions
 
