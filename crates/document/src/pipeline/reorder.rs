@@ -174,6 +174,10 @@ impl Stage<'_> {
 
     /// A filter of its input that has the effect of this one on its output.
     fn filter_before(&self, filter: Value) -> Option<ValueBuf> {
+        // Any other stage may make documents of its own, and a clause that names no field must reach those too.
+        if !self.is_one_for_one() && !matches!(self.name, "$sort" | "$unwind" | "$group") {
+            return None;
+        }
         let mut clauses = Vec::<(String, ValueBuf)>::new();
         for (name, operand) in filter.fields() {
             clauses.push(match name {
