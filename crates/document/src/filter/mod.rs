@@ -81,6 +81,11 @@ impl Filter {
         self.specials.as_ref().is_some_and(|specials| specials.text.is_some() || specials.near.is_some())
     }
 
+    /// Whether it asks for documents and indexes as they are stored, which no client's can: see `Cap::stored_from`.
+    pub fn is_for_stored(&self) -> bool {
+        self.specials.as_ref().is_some_and(|specials| specials.shows_positions)
+    }
+
     /// For a capped collection: it neither sees positions nor shows them, unless it has asked to.
     pub fn hiding_positions(mut self) -> Self {
         let specials = self.specials.get_or_insert_default();

@@ -137,6 +137,7 @@ impl Plan {
 }
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
+/// One that names any other index which would is ignored.
 pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
     plan_for(filter, sort, hint, candidates, None)
 }
@@ -165,6 +166,10 @@ pub fn plan_for(
             ensure!(hint.is_none() || specials.text.is_none(), BadValue, "text and hint not allowed in same query");
             specials.check_indexed()?;
         }
+        let hint = hint.filter(|hint| match hint {
+            Hint::Index(index) => filter.is_for_stored() || candidates[*index].spec.takes_hint(&filter.root),
+            Hint::Id => true,
+        });
         if !matches!(hint, Some(Hint::Index(_)))
             && let Some(id) = filter.equal_value("_id")
         {

@@ -234,7 +234,7 @@ impl Operation {
         let built = route.entry().indexes.iter().filter(|index| !index.building);
         let specs = built.map(|index| index.parsed()).collect::<Result<Vec<_>, _>>()?;
         let validator = Validator::stored(&route.entry().options, &FilterCache::default())?.filter(|_| tries_validator);
-        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
+        let everything = Query { filter: Cap::stored_from(None).into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
         let _pin = self.worker.pins().pin(self.read_time);
 
@@ -249,7 +249,10 @@ impl Operation {
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
             }
-            found.noncompliant += u64::from(!validator.as_ref().map_or(Ok(true), |it| it.accepts(document))?);
+            if let Some(validator) = &validator {
+                let shown = route.binding().is_capped().then(|| Cap::with_position(document, None));
+                found.noncompliant += u64::from(!validator.accepts(shown.as_deref().unwrap_or(document))?);
+            }
             for (spec, (documents, keys)) in specs.iter().zip(&mut expected) {
                 if pacer.is_due() {
                     Box::pin(pacer.pause()).await;

@@ -145,7 +145,10 @@ impl Search {
             (Some(Bookmark { is_union: false, .. }), &[chosen]) => {
                 plan_again(&filter, sort.as_ref(), chosen, needs.first.as_ref())
             }
-            _ => plan_for(&filter, sort.as_ref(), hint, &candidates, needs.first.as_ref()),
+            // The first page has obeyed any hint, or had to ignore it.
+            _ => {
+                plan_for(&filter, sort.as_ref(), hint.filter(|_| bookmark.is_none()), &candidates, needs.first.as_ref())
+            }
         }
         .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
         if min.is_some() || max.is_some() {

@@ -27,6 +27,11 @@ impl IndexSpec {
             && self.partial.as_ref().is_none_or(|it| it.compiled().is_ok_and(|filter| implies(condition, &filter.root)))
     }
 
+    /// Whether a hint may force it. Only a sparse or a partial index may then leave matches out.
+    pub(in crate::index) fn takes_hint(&self, condition: &Condition) -> bool {
+        self.special().is_none_or(|special| self.keyed(condition, |condition| special.takes_hint(condition)))
+    }
+
     /// Whether a scan would count on the key of an array's item that has none of the fields. A sparse index leaves that key
     /// out, even if it has the same document's others.
     fn would_seek_absent_key(&self, condition: &Condition) -> bool {

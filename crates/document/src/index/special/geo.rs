@@ -79,6 +79,11 @@ impl GeoIndex {
         if self.grid == Grid::Sphere { "2dsphere" } else { "2d" }
     }
 
+    /// Whether it lacks just the documents that MongoDB's does, whose first version lacks none.
+    pub(super) fn is_sparse(&self) -> bool {
+        self.paths.len() == 1 && !self.options.contains(&("2dsphereIndexVersion", 1.into()))
+    }
+
     pub(super) fn write_options(&self, out: &mut Writer) {
         self.options.iter().for_each(|(name, value)| out.field(name, value.view()));
     }

@@ -115,13 +115,22 @@ impl Special {
 
     /// Whether every match has a key, and the condition narrows them.
     pub(super) fn serves(&self, condition: &Condition, multikey: bool) -> bool {
-        let demands_tail = match &self.kind {
+        let is_narrowed = |heads: Scan| heads.listed > 0 || heads.bounded;
+        self.holds_all(condition)
+            && (self.leading.is_empty() || is_narrowed(Scan::new(&self.leading, condition, multikey)))
+    }
+
+    /// A geospatial index of one place is sparse, as in MongoDB. Which documents another lacks is nothing that a user can know.
+    pub(super) fn takes_hint(&self, condition: &Condition) -> bool {
+        matches!(&self.kind, Kind::Geo(index) if index.is_sparse()) || self.holds_all(condition)
+    }
+
+    fn holds_all(&self, condition: &Condition) -> bool {
+        match &self.kind {
             Kind::Text(fields) => text_tails(fields, condition).is_some(),
             Kind::Geo(index) => index.serves(condition),
             Kind::Wildcard(index) => index.sought(condition).is_some(),
-        };
-        let is_narrowed = |heads: Scan| heads.listed > 0 || heads.bounded;
-        demands_tail && (self.leading.is_empty() || is_narrowed(Scan::new(&self.leading, condition, multikey)))
+        }
     }
 
     pub(super) fn scan(&self, condition: &Condition, multikey: bool) -> Scan {
