@@ -1,8 +1,10 @@
 """No plan, hint or change of indexes alters which documents match: a query is right, or it fails."""
 
 import pytest
-from harness import ids
+from bson import MaxKey, MinKey
+from harness import TRANSIENT, fails, ids, shard
 
+CRATE = {"$text": {"$search": "crate"}}
 OSLO = {"type": "Point", "coordinates": [10.75, 59.91]}
 
 
@@ -43,3 +45,73 @@ def test_a_capped_collection_is_valid_with_a_wildcard_index_and_a_closed_schema(
     log.insert_many([{"_id": 1}, {"_id": 2, "text": "loaded"}])
     report = db.command("validate", "log")
     assert report["valid"] and not report["warnings"] and not report["nNonCompliantDocuments"]
+
+
+def replace_text_index(collection):
+    collection.drop_index("title_text")
+    collection.create_index([("body", "text")])
+
+
+@pytest.mark.waybill_only
+def test_a_text_cursor_outlives_the_hiding_of_its_index_and_fails_once_that_is_replaced(db):
+    db.claims.create_index([("title", "text")])
+    db.claims.insert_many({"_id": id, "title": "crate", "body": "wet"} for id in range(12_000))
+    # The `$or` keeps the scan off the text index.
+    first, second = (db.claims.find({"$or": [CRATE, {"absent": 1}]}) for _ in range(2))
+    next(first), next(second)
+    db.command("collMod", "claims", index={"name": "title_text", "hidden": True})
+    assert len(list(first)) == 11_999
+    replace_text_index(db.claims)
+    with fails(175):
+        list(second)
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_a_transaction_does_not_search_by_an_index_that_is_newer_than_its_snapshot(client, collection, writes):
+    collection.create_index([("title", "text")])
+    collection.insert_many({"title": "crate", "body": "wet"} for _ in range(2))
+    with client.start_session() as session:
+        session.start_transaction()
+        assert collection.count_documents(CRATE, session=session) == 2
+        replace_text_index(collection)
+        with fails(246, TRANSIENT):
+            (collection.delete_one if writes else collection.count_documents)(CRATE, session=session)
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("successor", ["new", "outranked", "hidden"])
+def test_a_snapshots_nearest_places_are_never_those_of_another_field(client, db, successor):
+    def nearest(session=None):
+        return ids(db.trips.aggregate([{"$geoNear": {"near": [0, 0], "spherical": True, "distanceField": "d"}}], session=session))
+
+    db.trips.insert_many({"_id": n, "from": [n, 0], "to": [2 - n, 0]} for n in range(3))
+    first = db.trips.create_index([("from", "2d" if successor == "outranked" else "2dsphere")])
+    if successor != "new":
+        db.trips.create_index([("to", "2dsphere")], hidden=successor == "hidden")
+    with client.start_session(snapshot=True) as session:
+        assert nearest(session) == [0, 1, 2]
+        db.trips.drop_index(first)
+        if successor == "hidden":
+            db.command("collMod", "trips", index={"name": "to_2dsphere", "hidden": False})
+        db.trips.create_index([("to", "2dsphere")])
+        with fails(246):
+            nearest(session)
+    assert nearest() == [2, 1, 0]
+
+
+@pytest.mark.waybill_only
+def test_a_snapshot_keeps_its_indexes_when_a_range_moves_to_a_group_that_builds_them_later(client, db):
+    pallets = shard(db.pallets, {"k": 1})
+    pallets.insert_many({"_id": k, "k": k, "title": "crate"} for k in range(3))
+    [home] = {it["shardName"] for it in pallets.find().explain()["queryPlanner"]["winningPlan"]["shards"]}
+
+    def move(group):
+        client.admin.command("moveRange", pallets.full_name, min={"k": MinKey()}, max={"k": MaxKey()}, toShard=group)
+
+    move("g1" if home == "g0" else "g0")
+    pallets.create_index([("title", "text")])
+    pallets.create_index("title")
+    with client.start_session(snapshot=True) as session:
+        assert pallets.count_documents({}, session=session) == 3
+        move(home)
+        assert ids(pallets.find(hint="title_1", session=session)) == ids(pallets.find(CRATE, session=session)) == [0, 1, 2]

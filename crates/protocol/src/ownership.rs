@@ -68,6 +68,13 @@ impl Ownership {
         self.starts.iter().any(|&(_, owner)| owner == group)
     }
 
+    /// As `includes`, for an earlier time.
+    pub fn included_at(&self, group: GroupId, time: Timestamp) -> bool {
+        let moved = self.moves_after(time).iter().flat_map(|moved| moved.keys.end.iter().chain([&moved.keys.start]));
+        let held = self.starts.iter().filter(|(_, owner)| *owner == group).map(|(start, _)| start);
+        held.chain(moved).any(|edge| self.owner(edge, time) == Some(group))
+    }
+
     pub fn moves_after(&self, time: Timestamp) -> &[PastMove] {
         &self.moves[self.moves.partition_point(|moved| moved.time <= time)..]
     }

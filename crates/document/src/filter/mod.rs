@@ -67,18 +67,29 @@ impl Filter {
         check_written(filter.into())
     }
 
-    /// What to use in its place, on a collection with these indexes, if it has `$text` or `$near`. It was parsed from `source`.
+    /// As `parse`, for a filter that `needs_index`, on a collection with these.
     pub fn with_indexes<'a>(
-        &self,
         source: &RawDocument,
         indexes: impl Iterator<Item = &'a IndexSpec> + Clone,
-    ) -> Result<Option<Self>> {
-        self.specials.as_ref().map(|_| Self::parse(&special::SpecialIndexes::among(indexes).bind(source))).transpose()
+    ) -> Result<Self> {
+        Self::parse(&special::SpecialIndexes::among(indexes).bind(source))
     }
 
     /// Whether it has `$text` or `$near`.
     pub fn needs_index(&self) -> bool {
         self.specials.as_ref().is_some_and(|specials| specials.text.is_some() || specials.near.is_some())
+    }
+
+    /// Fails if it `needs_index`, and has not been given one.
+    pub fn check_indexed(&self) -> Result<()> {
+        self.specials.as_ref().map_or(Ok(()), |specials| specials.check_indexed())
+    }
+
+    /// Whether `with_indexes` takes anything from such an index.
+    pub fn depends_on(&self, index: &IndexSpec) -> bool {
+        self.specials.as_ref().is_some_and(|specials| {
+            specials.text.is_some() && index.is_text() || specials.near.is_some() && index.is_geospatial()
+        })
     }
 
     /// Whether it asks for documents and indexes as they are stored, which no client's can: see `Cap::stored_from`.

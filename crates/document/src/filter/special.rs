@@ -148,15 +148,14 @@ impl Specials {
 
 impl SpecialIndexes {
     pub(super) fn among<'a>(indexes: impl Iterator<Item = &'a IndexSpec> + Clone) -> Self {
-        let visible = || indexes.clone().filter(|index| !index.is_hidden());
-        let text = visible().find_map(IndexSpec::text_fields).map(|fields| {
+        let text = indexes.clone().find_map(IndexSpec::text_fields).map(|fields| {
             let mut options = Writer::new();
             fields.write_options(&mut options);
             options.finish()
         });
         let paths = [Order::Flat, Order::Sphere].map(|order| {
             let mut paths = ArrayWriter::new();
-            let fields = visible().flat_map(|index| &index.pattern().fields).filter(|field| field.order == order);
+            let fields = indexes.clone().flat_map(|index| &index.pattern().fields).filter(|field| field.order == order);
             fields.for_each(|field| paths.push(ValueBuf::from(&*field.path).view()));
             paths.finish()
         });

@@ -13,7 +13,7 @@ use bson::{RawDocument, rawdoc};
 
 pub use self::keys::IndexKeys;
 use super::{
-    KeyPattern, collated,
+    KeyPattern, Order, collated,
     special::{self, Special},
 };
 use crate::{Collation, KeptFilter, Result, filter::Condition, text::TextFields, work};
@@ -106,6 +106,16 @@ impl IndexSpec {
 
     pub fn is_text(&self) -> bool {
         self.text_fields().is_some()
+    }
+
+    pub fn is_geospatial(&self) -> bool {
+        self.special().is_some_and(|special| matches!(special.kind, special::Kind::Geo(_)))
+    }
+
+    /// Whether a `$geoNear` with no `key` goes by this index, and without it would go by another field, which is the other's.
+    pub fn outranks(&self, other: &Self) -> bool {
+        let flat = self.pattern.fields.first().filter(|field| field.order == Order::Flat);
+        flat.is_some_and(|flat| other.pattern.fields.iter().any(|it| it.order == Order::Sphere && it.path != flat.path))
     }
 
     pub(crate) fn text_fields(&self) -> Option<&TextFields> {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{
-    Candidate, Cap, Code, Contents, Error, Filter, FilterCache, IndexKeys, IndexSpec, KeyPattern, Validator, WorkMeter,
-    field, trusted,
+    Candidate, Cap, Code, Contents, Error, FilterCache, IndexKeys, IndexSpec, KeyPattern, Validator, WorkMeter, field,
+    trusted,
 };
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash,
@@ -100,7 +100,7 @@ impl Index {
     }
 
     pub(crate) fn is_ready_at(&self, time: Timestamp) -> bool {
-        matches!(self.state.build, Build::Ready(at) if at <= time)
+        self.ready_as_of(time).is_some()
     }
 }
 
@@ -155,13 +155,6 @@ impl CollectionState {
     /// The shard key that a document must have a valid value for, in order to be written.
     pub(crate) fn required_key(&self) -> Option<&KeyPattern> {
         self.shard_key.as_deref().or(self.coming_shard_key.as_deref())
-    }
-
-    /// As `Filter::with_indexes`.
-    pub(crate) fn complete(&self, filter: Arc<Filter>, source: &[u8]) -> Result<Arc<Filter>, Error> {
-        let indexes = self.indexes.iter().map(|index| &*index.spec);
-        let filter = filter.with_indexes(trusted(source), indexes)?.map_or(filter, Arc::new);
-        Ok(if self.cap.is_some() { Arc::unwrap_or_clone(filter).hiding_positions().into() } else { filter })
     }
 
     pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {

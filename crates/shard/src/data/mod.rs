@@ -40,6 +40,7 @@ mod sizes;
 pub(crate) mod trail;
 pub(crate) mod twins;
 pub(crate) mod unique;
+mod usable;
 pub(crate) mod version;
 pub(crate) mod walk;
 pub(crate) mod writes;

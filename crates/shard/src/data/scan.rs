@@ -100,9 +100,17 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<C
 impl Search {
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
-        if let Some(rings) = self.rings() {
-            return self.run_rings(&rings, source, bookmark, visit);
+        let mut searched = match self.rings() {
+            Some(rings) => self.run_rings(&rings, source, bookmark, visit),
+            None => self.run_plan(source, bookmark, visit),
+        }?;
+        if self.needs_index() {
+            searched.changed_at = searched.changed_at.max(self.collection.bound_as_of(&self.filter, source.time));
         }
+        Ok(searched)
+    }
+
+    fn run_plan(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
         let searched = Searched { rows: self.planning_rows, ..Searched::default() };
         let rows_max = source.rows_max as usize;
         let mut run = Run {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_document::{
-    Candidate, Code, Contents, Cover, Filter, IndexSpec, KeyRange, Needs, Plan, Rings, Sample, Sort, Union, encode_id,
-    field, plan_again, plan_for, trusted,
+    Candidate, Contents, Cover, Filter, IndexSpec, KeyRange, Needs, Plan, Rings, Sample, Sort, Union, encode_id, field,
+    plan_again, plan_for, trusted,
 };
 use waybill_protocol::{Document, Expiry, IndexId, Query, Timestamp, Yield};
 
-use crate::base::halt::{Result, fail};
+use crate::base::halt::Result;
 use crate::base::keys::DocumentKey;
 use crate::data::collections::{CollectionState, Index};
 use crate::data::document_incarnation::DocumentIncarnationTest;
@@ -20,6 +20,7 @@ use crate::data::filters::SearchFilter;
 use crate::data::holders::UniqueKey;
 use crate::data::scan::Stop;
 use crate::data::sizes::Sizes;
+use crate::data::usable::plan_killed;
 use crate::env::budget::rows_in;
 use crate::log::overlay::View;
 
@@ -108,7 +109,8 @@ impl Search {
         time: Timestamp,
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
-        let filter = collection.complete(Filter::parse(trusted(&query.filter))?.into(), &query.filter)?;
+        let filter = Filter::parse(trusted(&query.filter))?.into();
+        let filter = collection.complete(filter, &query.filter, time, bookmark.is_some())?;
         if let (None, None, None, true) = (&query.sort, &query.hint, bookmark, filter.is_plain())
             && collection.orphan_ranges.twinned.is_empty()
             && let Some(Ok(key)) = filter.equality("_id").map(|id| DocumentKey::for_id(collection.id(), id))
@@ -121,8 +123,9 @@ impl Search {
         let sort = query.parsed_sort()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let expiring = Expiry::of(query).map(|expiry| expiry.index);
+        let ready_by = collection.time_for_indexes(time);
         let as_it_was = |it: &Considered| {
-            let mut index = collection.index(it.id).filter(|index| index.is_ready_at(time))?.clone();
+            let mut index = collection.index(it.id).filter(|index| index.is_ready_at(ready_by))?.clone();
             (index.state.multikey, index.contents) = (it.multikey, it.contents.clone().map(Arc::new));
             Some(index)
         };
@@ -130,7 +133,9 @@ impl Search {
         let is_offered = |index: &Index| expiring.map_or(!index.spec.is_hidden(), |id| id == index.id);
         let usable: SmallVec<[&Index; 8]> = match bookmark {
             Some(_) => earlier.iter().collect(),
-            None => collection.indexes.iter().filter(|index| index.is_ready_at(time) && is_offered(index)).collect(),
+            None => {
+                collection.indexes.iter().filter(|index| index.is_ready_at(ready_by) && is_offered(index)).collect()
+            }
         };
         let mut candidates: SmallVec<[_; 8]> = usable.iter().map(|index| index.candidate()).collect();
         if min.is_some() || max.is_some() {
@@ -138,7 +143,6 @@ impl Search {
             candidates.iter_mut().for_each(|candidate| candidate.contents = None);
         }
         let hint = expiring.map_or(hint, |_| usable.first().map(|index| index.spec.name().into()));
-        let killed = || fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped");
         let has_lost_an_index = bookmark.is_some_and(|bookmark| usable.len() < bookmark.considered.len());
         let needs = if filter.equality("_id").is_some() { Needs::default() } else { yields.needs() };
         let mut plan = match (bookmark, &candidates[..]) {
@@ -150,7 +154,7 @@ impl Search {
                 plan_for(&filter, sort.as_ref(), hint.filter(|_| bookmark.is_none()), &candidates, needs.first.as_ref())
             }
         }
-        .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
+        .map_err(|error| if has_lost_an_index { plan_killed() } else { error })?;
         if min.is_some() || max.is_some() {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec, min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
@@ -238,7 +242,7 @@ impl Search {
             considered,
         };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
-            return Err(killed());
+            return Err(plan_killed().into());
         }
         if bookmark.is_some_and(|bookmark| bookmark.has_wildcard_order) {
             search.order_by_wildcard();
@@ -369,6 +373,11 @@ impl Search {
 
     pub(crate) fn is_ordered(&self) -> bool {
         !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.is_sorted()) || self.rings().is_some()
+    }
+
+    /// Whether its filter takes its meaning from an index. A pin would not notice that change.
+    pub(crate) fn needs_index(&self) -> bool {
+        !self.filter.is_plain() && self.filter.needs_index()
     }
 
     /// As `Filter::measured`.

@@ -331,7 +331,13 @@ pub(super) fn redefine(
     if (state.definition.dropped || state.definition.is_suspended()) && txns.prepared().is_writing_to(id) {
         data.keep_name_for_changes(log, id, txns.prepared().edits_in(id).map(|(edit, _)| edit));
     }
+    let is_promoted = |index: &&_| held.as_ref().is_some_and(|held| held.promotes(&state, index));
+    let promoted: Vec<_> = state.indexes.iter().filter(is_promoted).map(|index| index.id).collect();
     data.replace_collection(env, log, state);
+    for index in promoted {
+        let now = log.tick(env);
+        data.change_index(log, id, index, |state| state.build = Build::Ready(now));
+    }
     jobs.begin_builds(data, id);
     Ok(())
 }

@@ -104,7 +104,7 @@ fn claim_matches(
         };
     }
     let any_one = documents.first().map(|(key, _)| key).filter(|key| limit == 1 && search.collection.can_pin(key));
-    let pin = search.point().or(any_one).map(|key| Pin(key.bytes().clone()));
+    let pin = search.point().or(any_one).filter(|_| !search.needs_index()).map(|key| Pin(key.bytes().clone()));
     let has_all = count >= limit || count > 0 && pin.is_some() || !Rule::CheckLockedAreAll.holds();
     let is_current = has_all || is_unchanged_since_snapshot(env, log, data, txns, context, target)?;
     Ok(Some(Claimed { pin, documents, is_current }))

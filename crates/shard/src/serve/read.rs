@@ -394,7 +394,7 @@ pub(super) fn page(
     let any_one = last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
     let point = search.point().filter(|_| searched.rows <= PINNED_ROWS_MAX);
     let any_one = any_one.filter(|key| rows_in(bytes_matched) <= PINNED_ROWS_MAX && search.collection.can_pin(key));
-    let pinned = point.or(any_one).filter(|_| matches!(read.time, ReadTime::At(_))).cloned();
+    let pinned = point.or(any_one).filter(|_| matches!(read.time, ReadTime::At(_)) && !search.needs_index()).cloned();
     page.pin = pinned.as_ref().map(|key| Pin(key.bytes().clone()));
     if sort_keys.len() as u64 > limit {
         let mut keyed: Vec<_> = sort_keys.into_iter().zip(found).collect();

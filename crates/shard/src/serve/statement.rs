@@ -70,7 +70,8 @@ fn execute_metered(
     let target = match change {
         Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
             if let Change::InsertUnmatched { filter, .. } = change {
-                let filter = context.collection.complete(data.parse_filter(env, filter)?, filter)?;
+                let filter =
+                    context.collection.complete(data.parse_filter(env, filter)?, filter, context.snapshot, false)?;
                 txns.await_upserts(context.collection.id(), &filter)?;
             }
             let first = key_of(context.collection, document)?;
@@ -199,7 +200,8 @@ pub(super) fn search_for(
     let collection = data.collections().known(context.collection.id()).unwrap_or(context.collection).clone();
     match &target.only {
         Some(only) => {
-            let filter = collection.complete(data.parse_filter(env, &target.query.filter)?, &target.query.filter)?;
+            let filter = data.parse_filter(env, &target.query.filter)?;
+            let filter = collection.complete(filter, &target.query.filter, context.snapshot, false)?;
             let mut search = Search::only(collection, filter, only)?;
             search.document_incarnation = DocumentIncarnation::of(only)
                 .map(|document_incarnation| DocumentIncarnationTest::new(document_incarnation, log.horizon()));

@@ -11,7 +11,7 @@ use waybill_protocol::Document;
 use super::{Edges, Run, Source, in_direction};
 use crate::base::halt::{Halt, Result};
 use crate::base::keys::{EntryKey, index_prefix};
-use crate::data::collections::{Build, Index};
+use crate::data::collections::Index;
 use crate::data::cursor::{Cursor, Remaining, Step, edge_after};
 use crate::data::documents::Version;
 use crate::data::entries::Standing;
@@ -40,7 +40,7 @@ impl Run<'_, '_, '_> {
         let mut inputs = SmallVec::<[Input; 1]>::new();
         for (number, leg) in (self.legs_done..).zip(legs) {
             let index = leg.index.as_ref().expect("only scans of indexes are merged");
-            if let Build::Ready(at) = index.state.build {
+            if let Some(at) = index.ready_as_of(time) {
                 self.searched.changed_at = self.searched.changed_at.max(at);
             }
             let prefix = index_prefix(self.search.collection.id(), index.id);

@@ -1,0 +1,83 @@
+//! Which indexes a search may use at its time.
+//!
+//! Invariant: a filter means the same in every search at one time, or the search fails. `$text` takes its fields from an index,
+//! and so may `$geoNear`. Only one that was ready at that time gives them, so a successor never stands in for it.
+
+use std::sync::Arc;
+
+use waybill_document::{Code, Error, Filter, trusted};
+use waybill_protocol::Timestamp;
+
+use crate::data::collections::{Build, CollectionState, Index};
+
+impl CollectionState {
+    /// The time by which an index must have been ready. Any will do for a group that owned nothing, and so shows nothing.
+    pub(super) fn time_for_indexes(&self, time: Timestamp) -> Timestamp {
+        let has_later = self.indexes.iter().any(|index| !index.is_ready_at(time) && index.is_ready_at(Timestamp::MAX));
+        let owned_nothing = |group| has_later && !self.definition.ownership.included_at(group, time);
+        if self.orphan_ranges.group().is_some_and(owned_nothing) { Timestamp::MAX } else { time }
+    }
+
+    /// As `Filter::with_indexes`, for a search at `time`. One that `is_resumed` goes on though its index has been hidden.
+    pub(crate) fn complete(
+        &self,
+        filter: Arc<Filter>,
+        source: &[u8],
+        time: Timestamp,
+        is_resumed: bool,
+    ) -> Result<Arc<Filter>, Error> {
+        let filter = if filter.needs_index() { self.bind(source, time, is_resumed)?.into() } else { filter };
+        Ok(if self.cap.is_some() { Arc::unwrap_or_clone(filter).hiding_positions().into() } else { filter })
+    }
+
+    fn bind(&self, source: &[u8], time: Timestamp, is_resumed: bool) -> Result<Filter, Error> {
+        let bind = |time, takes_hidden: bool| {
+            let is_usable = |index: &&Index| index.is_ready_at(time) && (takes_hidden || !index.spec.is_hidden());
+            Filter::with_indexes(trusted(source), self.indexes.iter().filter(is_usable).map(|index| &*index.spec))
+        };
+        let time = self.time_for_indexes(time);
+        let bound = bind(time, false)?;
+        if bound.check_indexed().is_ok() {
+            Ok(bound)
+        } else if is_resumed {
+            let bound = bind(time, true)?;
+            bound.check_indexed().map(|()| bound).map_err(|_| plan_killed())
+        } else if bind(Timestamp::MAX, false)?.check_indexed().is_ok() {
+            Err(Error::new(Code::SnapshotUnavailable, "the index that this search needs is newer than its snapshot"))
+        } else {
+            Ok(bound)
+        }
+    }
+
+    /// Since when the filter had meant what it does at `time`.
+    pub(crate) fn bound_as_of(&self, filter: &Filter, time: Timestamp) -> Timestamp {
+        let sources = self.indexes.iter().filter(|index| filter.depends_on(&index.spec));
+        sources.filter_map(|index| index.ready_as_of(time)).max().unwrap_or_default()
+    }
+
+    /// Whether a `$geoNear` with no `key` may go by this index of the `next` definition, though it went by another field before.
+    /// The index must then count as ready only from now on.
+    pub(crate) fn promotes(&self, next: &Self, index: &Index) -> bool {
+        let is_shown = |state: &Self, id| state.index(id).is_some_and(|it| !it.spec.is_hidden());
+        let was_hidden = !is_shown(self, index.id);
+        let was_preferred = |it: &Index| it.spec.outranks(&index.spec) || was_hidden && it.spec.is_geospatial();
+        let gives_way = |it: &Index| was_preferred(it) && is_shown(self, it.id) && !is_shown(next, it.id);
+        index.spec.is_geospatial()
+            && self.index(index.id).is_some_and(|held| held.is_ready_at(Timestamp::MAX))
+            && (was_hidden && is_shown(next, index.id) || self.indexes.iter().any(gives_way))
+    }
+}
+
+impl Index {
+    /// When it became ready, if it had by `time`.
+    pub(super) fn ready_as_of(&self, time: Timestamp) -> Option<Timestamp> {
+        match self.state.build {
+            Build::Ready(at) if at <= time => Some(at),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn plan_killed() -> Error {
+    Error::new(Code::QueryPlanKilled, "the index that the cursor was using has been dropped")
+}
