@@ -21,6 +21,7 @@ pub(crate) enum Measure {
 }
 
 /// Takes `$meta` out of the parts of one query, and notes which measures they need.
+#[derive(Default)]
 pub(crate) struct Rewriter {
     has_text: bool,
     has_near: bool,
@@ -49,6 +50,16 @@ impl Measure {
 
     pub(crate) fn is_field(path: &str) -> bool {
         Self::ALL.iter().any(|measure| crate::path::is_within(path, measure.field()))
+    }
+
+    pub(crate) fn of_field(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|measure| measure.field() == name)
+    }
+
+    /// The document without its measures, if it has any.
+    pub(crate) fn removed_from(document: Value) -> Option<ValueBuf> {
+        let is_shown = |(name, _): &(&str, Value)| Self::of_field(name).is_none();
+        (!document.fields().all(|it| is_shown(&it))).then(|| ValueBuf::document(document.fields().filter(is_shown)))
     }
 
     pub(crate) fn parse(name: Value) -> Result<Self> {
@@ -90,7 +101,7 @@ impl Measured {
             let projection = if keeps_others { rewriter.flagging(projection.view(), false) } else { projection };
             let owned = |document: ValueBuf| crate::trusted(document.view().bytes).to_owned();
             Ok(Some(Self {
-                filter: owned(rewriter.measuring(filter.into())),
+                filter: owned(rewriter.measuring(filter.into())?),
                 sort: sort.map(owned),
                 projection: owned(projection),
             }))
@@ -109,9 +120,18 @@ impl Rewriter {
     }
 
     /// The filter, asking for all that has been used.
-    pub(crate) fn measuring(&self, filter: Value) -> ValueBuf {
+    pub(crate) fn measuring(&mut self, filter: Value) -> Result<ValueBuf> {
+        let filter = self.filter(filter)?;
         let names: Vec<_> = self.used.iter().map(|measure| ValueBuf::from(measure.name())).collect();
-        ValueBuf::document(filter.fields().chain(names.iter().map(|name| (Measure::CLAUSE, name.view()))))
+        Ok(ValueBuf::document(filter.view().fields().chain(names.iter().map(|name| (Measure::CLAUSE, name.view())))))
+    }
+
+    pub(crate) fn filter(&mut self, clauses: Value) -> Result<ValueBuf> {
+        map_fields(clauses, |name, clause| match name {
+            "$expr" => self.expression(clause),
+            "$and" | "$or" | "$nor" => map_fields(clause, |_, branch| self.filter(branch)),
+            _ => Ok(clause.into()),
+        })
     }
 
     /// The projection, including or excluding all that has been used.
@@ -148,12 +168,19 @@ impl Rewriter {
                     ValueBuf::document([("field", ValueBuf::from(measure.field()).view()), ("input", root.view())]);
                 ValueBuf::document([("$unsetField", operand.view())])
             };
-            return Ok(Measure::ALL.into_iter().filter(|measure| self.has(*measure)).fold(expression.into(), without));
+            let carried = Measure::ALL.into_iter().filter(|measure| self.has(*measure) || self.used.contains(measure));
+            return Ok(carried.fold(expression.into(), without));
         }
         map_fields(expression, |name, part| match name {
             "$literal" | "$const" | "$elemMatch" => Ok(part.into()),
+            "$top" | "$topN" | "$bottom" | "$bottomN" => self.sorted_operand(part),
             _ => self.expression(part),
         })
+    }
+
+    /// For an operand that has a `sortBy` among its expressions.
+    pub(crate) fn sorted_operand(&mut self, operand: Value) -> Result<ValueBuf> {
+        map_fields(operand, |name, part| if name == "sortBy" { self.sort(part) } else { self.expression(part) })
     }
 
     fn measure_in(&mut self, value: Value) -> Result<Option<Measure>> {
@@ -172,7 +199,7 @@ impl Rewriter {
         if measure == Measure::TextScore { self.has_text } else { self.has_near }
     }
 
-    fn note(&mut self, measure: Measure) {
+    pub(crate) fn note(&mut self, measure: Measure) {
         if !self.used.contains(&measure) {
             self.used.push(measure);
         }

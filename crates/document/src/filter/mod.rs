@@ -4,6 +4,7 @@
 //! applies to that whole answer, which is why `$ne` is "not `$eq`" and no test of its own.
 
 mod digest;
+mod hidden;
 mod kept;
 mod operators;
 mod parse;
@@ -27,8 +28,9 @@ pub(crate) use self::{
     walk::each_reached,
 };
 use crate::{
-    Collation, IndexSpec, Result,
+    Cap, Collation, IndexSpec, Result,
     expression::{Draws, Expression, Scope},
+    metadata::Measure,
     value::{Value, ValueBuf},
     work,
 };
@@ -48,7 +50,7 @@ pub(crate) enum Condition {
     Not(Box<Condition>),
     Path(Box<str>, Test),
     Expression(Arc<Expression>),
-    Schema(Arc<schema::Schema>),
+    Schema { schema: Arc<schema::Schema>, overlooks_measures: bool },
     Special(Special),
 }
 
@@ -101,7 +103,12 @@ impl Filter {
     pub fn hiding_positions(mut self) -> Self {
         let specials = self.specials.get_or_insert_default();
         specials.hides_positions = !specials.shows_positions;
-        specials.is_measured_first |= !self.root.paths(&mut |_| {});
+        if specials.hides_positions {
+            self.root.overlook_positions();
+            let mut names_position = false;
+            let is_listed = self.root.paths(&mut |path| names_position |= crate::path::is_within(path, Cap::POSITION));
+            specials.is_measured_first |= names_position || !is_listed;
+        }
         self
     }
 
@@ -160,7 +167,9 @@ impl Filter {
 
     /// As `measured`, for what an update has made of the document that matched.
     pub fn measured_as(&self, matched: &RawDocument, shown: &RawDocument) -> Result<Option<RawDocumentBuf>> {
-        self.specials.as_ref().map_or(Ok(None), |it| work::bounded(|| it.measured(matched.into(), shown.into())))
+        self.specials
+            .as_ref()
+            .map_or(Ok(None), |it| self.collation.bounded(|| it.measured(matched.into(), shown.into())))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.
@@ -238,7 +247,7 @@ impl Condition {
             Self::And(conditions) | Self::Or(conditions) => conditions.iter().any(Self::may_fail),
             Self::Not(inner) | Self::Path(_, Test::ItemMatches(inner) | Test::ItemPasses(inner)) => inner.may_fail(),
             Self::Path(_, Test::In(_, patterns)) => !patterns.is_empty(),
-            Self::Path(_, Test::Regex(_)) | Self::Expression(_) | Self::Schema(_) => true,
+            Self::Path(_, Test::Regex(_)) | Self::Expression(_) | Self::Schema { .. } => true,
             Self::Path(..) | Self::Special(_) => false,
         }
     }
@@ -261,7 +270,10 @@ impl Condition {
             Self::Path(path, Test::All(values)) => walk::document(scope.root, path, &Tally::new(values), &mut None),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
             Self::Special(special) => special.holds(scope.root),
-            Self::Schema(schema) => Collation::SIMPLE.apply(|| schema.accepts(scope.root)),
+            Self::Schema { schema, overlooks_measures } => {
+                let shown = overlooks_measures.then(|| Measure::removed_from(scope.root)).flatten();
+                Collation::SIMPLE.apply(|| schema.accepts(shown.as_ref().map_or(scope.root, ValueBuf::view)))
+            }
             Self::Expression(expression) => {
                 scope.draw_afresh();
                 Ok(expression.evaluate(scope)?.view().is_true())
@@ -286,7 +298,7 @@ impl Condition {
                 Ok(verdict)
             }
             Self::Not(condition) => Ok(condition.verdict(scope, unknown)?.map(|holds| !holds)),
-            Self::Path(..) | Self::Expression(_) | Self::Schema(_) | Self::Special(_) => {
+            Self::Path(..) | Self::Expression(_) | Self::Schema { .. } | Self::Special(_) => {
                 let mut is_known = true;
                 let is_listed = self.paths(&mut |path| is_known &= !unknown(path));
                 (is_listed && is_known).then(|| self.holds(scope)).transpose()
@@ -326,7 +338,7 @@ impl Condition {
                 true
             }
             Self::Expression(expression) => expression.paths(visit),
-            Self::Schema(_) | Self::Special(_) => false,
+            Self::Schema { .. } | Self::Special(_) => false,
         }
     }
 }

@@ -35,7 +35,8 @@ impl Parser {
                 }
                 "$jsonSchema" => {
                     self.need_whole_document(name)?;
-                    Condition::Schema(Collation::SIMPLE.apply(|| Schema::parse(operand))?.into())
+                    let schema = Collation::SIMPLE.apply(|| Schema::parse(operand))?.into();
+                    Condition::Schema { schema, overlooks_measures: false }
                 }
                 "$alwaysTrue" | "$alwaysFalse" => {
                     ensure!(operand.integer() == Some(1), FailedToParse, "{name} must be an integer value of 1");

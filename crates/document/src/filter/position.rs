@@ -126,6 +126,6 @@ fn sort_key(condition: &Condition) -> (u8, &str, &[Condition]) {
         Condition::Path(path, Test::Bits { set, all, .. }) => (14 + 2 * u8::from(!all) + u8::from(!set), path, &[]),
         Condition::Not(part) => (18, "", std::slice::from_ref(part)),
         Condition::Path(path, Test::Type(_) | Test::Geo(_)) => (19, path, &[]),
-        Condition::Expression(_) | Condition::Schema(_) | Condition::Special(_) => (20, "", &[]),
+        Condition::Expression(_) | Condition::Schema { .. } | Condition::Special(_) => (20, "", &[]),
     }
 }

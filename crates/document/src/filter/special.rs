@@ -35,6 +35,8 @@ pub(crate) struct Specials {
     pub near: Option<Arc<Near>>,
     /// What each match is to be given.
     measures: Vec<Measure>,
+    /// If the search is in an `$or`: what a document must pass to have matched by that, and so to have a score.
+    text_branch: Option<Condition>,
     /// Whether the filter may test one of those.
     pub is_measured_first: bool,
     /// Whether it asks for documents as they are stored: see `Cap`.
@@ -100,6 +102,11 @@ impl Specials {
         kept.sort_by_cached_key(|condition| (condition.may_fail(), matches!(condition, Condition::Special(_))));
         ensure!(found.text.is_none() || found.near.is_none(), BadValue, "text and geoNear not allowed in same query");
         *root = kept.into_iter().collect();
+        if !found.measures.is_empty() {
+            root.overlook_measures();
+            found.text_branch =
+                root.conjuncts().iter().filter(|it| matches!(it, Condition::Or(_))).find_map(through_text);
+        }
         Ok(Some(found.into()))
     }
 
@@ -116,7 +123,7 @@ impl Specials {
             Condition::Special(_) => bail!(BadValue, "geo $near must be top-level expr"),
             Condition::Path(path, _) => self.is_measured_first |= Measure::is_field(path),
             Condition::Expression(_) => self.is_measured_first = true,
-            Condition::Schema(_) => {}
+            Condition::Schema { .. } => {}
         }
         Ok(())
     }
@@ -131,9 +138,12 @@ impl Specials {
         let mut measured = self.hides_positions.then(|| Cap::with_position(crate::trusted(shown.bytes), None));
         for &measure in &self.measures {
             let value = match (measure, &self.text, &self.near) {
-                // One that only matches another branch of an `$or` has none.
                 (Measure::TextScore, Some(search), _) => {
-                    Some(search.score(document)?).filter(|it| *it > 0.0).map(Into::into)
+                    let is_found = self
+                        .text_branch
+                        .as_ref()
+                        .map_or(Ok(true), |it| it.matches_stored(crate::trusted(document.bytes)))?;
+                    is_found.then(|| search.score(document)).transpose()?.map(Into::into)
                 }
                 (Measure::Distance, _, Some(near)) => near.nearest(document)?.map(|it| (it.0 * near.multiplier).into()),
                 (Measure::Place, _, Some(near)) => near.nearest(document)?.map(|(_, place)| place),
@@ -143,6 +153,16 @@ impl Specials {
             measured = Some(path::with(measured.as_ref().map_or(shown, Value::from), measure.field(), value.view()));
         }
         Ok(measured)
+    }
+}
+
+/// The condition with each `$or` around its text search cut down to the branch that has it. Nothing if it has none.
+fn through_text(condition: &Condition) -> Option<Condition> {
+    match condition {
+        _ if !condition.has_special(|it| matches!(it, Special::Text(_))) => None,
+        Condition::Or(branches) => branches.iter().find_map(through_text),
+        Condition::And(parts) => Some(parts.iter().map(|it| through_text(it).unwrap_or_else(|| it.clone())).collect()),
+        search => Some(search.clone()),
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{
     accumulator::ENTRY_BYTES,
     expression::{Scope, may_be_random},
     memory::RESULT_BYTES_MAX,
+    metadata::names_metadata,
     path,
     value::{ArrayWriter, Value, ValueBuf},
     variables::Definitions,
@@ -112,7 +113,11 @@ impl Lookup {
         // A bad pipeline is an error even if no document comes.
         let unbound = lookup.definitions.evaluate(None)?.bind_pipeline(lookup.pipeline.view())?;
         let specs = &stages::split(unbound.view())?[usize::from(lookup.from.is_none())..];
-        let measured = measured::rewrite(specs, true)?;
+        // A view's stages come first, and may be the search whose measures these read.
+        let view = lookup.from.as_ref().and_then(|from| context.environment.views.get(from));
+        let view = view.filter(|_| names_metadata(unbound.view().bytes));
+        let specs = &[&stages::split(view.map_or(Value::EMPTY_ARRAY, |view| Value::from(&*view.1)))?, specs].concat();
+        let measured = measured::rewrite(specs, &[], true)?;
         let measured = measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
         stages::parse(measured.as_deref().unwrap_or(specs), &lookup.context)?;
         if measured::needs_index(specs) {

@@ -14,14 +14,18 @@ use crate::{
 /// Each is a document of one field.
 type Stages = Vec<ValueBuf>;
 
-/// Nothing if these stages can be parsed as they are. In a trial, a join's variables have no values yet.
-pub(super) fn rewrite(specs: &[Spec], is_trial: bool) -> Result<Option<Stages>> {
+/// Nothing if these stages can be parsed as they are. Their results are to have the measures that are `kept`, and no others.
+/// In a trial, a join's variables have no values yet.
+pub(super) fn rewrite(specs: &[Spec], kept: &[Measure], is_trial: bool) -> Result<Option<Stages>> {
     if let [("$match", filter), ..] = specs {
         check_written(*filter)?;
     }
     let (filter, outputs) = match specs.first().filter(|first| may_need_index(first)) {
         Some(&("$geoNear", operand)) => geo_near(operand, is_trial)?,
         Some(&(_, filter)) => (filter.into(), None),
+        None if !kept.is_empty() && specs.iter().any(|(name, _)| *name == "$unionWith") => {
+            return carry(&mut Rewriter::default(), specs, 0, kept).map(Some);
+        }
         None => return Ok(None),
     };
     let (mut rewriter, mut rest) = (Rewriter::of(crate::trusted(filter.view().bytes))?, specs[1..].to_vec());
@@ -34,12 +38,12 @@ pub(super) fn rewrite(specs: &[Spec], is_trial: bool) -> Result<Option<Stages>> 
     }
     let readers = usize::from(order.is_some());
     // The first pass finds which measures the earlier stages must carry.
-    carry(&mut rewriter, &rest, readers)?;
+    carry(&mut rewriter, &rest, readers, kept)?;
     if rewriter.used().is_empty() {
         return Ok(None);
     }
-    let mut stages = carry(&mut rewriter, &rest, readers)?;
-    stages.insert(0, ValueBuf::document([("$match", rewriter.measuring(filter.view()).view())]));
+    let mut stages = carry(&mut rewriter, &rest, readers, kept)?;
+    stages.insert(0, ValueBuf::document([("$match", rewriter.measuring(filter.view())?.view())]));
     Ok(Some(stages))
 }
 
@@ -112,17 +116,40 @@ fn evaluated(setting: &str, value: Value, is_trial: bool) -> Result<ValueBuf> {
 }
 
 /// Keeps the measures as far as the last stage that reads one, and then removes them. The first `readers` are known to.
-fn carry(rewriter: &mut Rewriter, specs: &[Spec], readers: usize) -> Result<Stages> {
-    let last = specs.iter().rposition(|(_, operand)| names_metadata(operand.bytes));
+fn carry(rewriter: &mut Rewriter, specs: &[Spec], readers: usize, kept: &[Measure]) -> Result<Stages> {
+    kept.iter().for_each(|&measure| rewriter.note(measure));
+    let last = specs.iter().rposition(|(_, operand)| !kept.is_empty() || names_metadata(operand.bytes));
     let readers = last.map_or(readers, |last| readers.max(last + 1));
     let (carrying, others) = specs.split_at(readers + window(&specs[readers..]));
     let mut stages = Stages::new();
     for &(name, operand) in carrying {
         stages.push(ValueBuf::document([(name, stage(rewriter, name, operand)?.view())]));
     }
-    stages.push(ValueBuf::document([("$project", rewriter.flagging(Value::EMPTY_DOCUMENT, false).view())]));
+    let no = ValueBuf::from(false);
+    let spent = rewriter.used().iter().filter(|measure| !kept.contains(measure));
+    let spent = ValueBuf::document(spent.map(|measure| (measure.field(), no.view())));
+    stages.extend((!spent.view().is_empty()).then(|| ValueBuf::document([("$project", spent.view())])));
     stages.extend(others.iter().map(|&spec| ValueBuf::document([spec])));
     Ok(stages)
+}
+
+/// A union's documents keep the measures of their own search. Its pipeline is told so by last stages that are named for them,
+/// since only whoever parses that knows whether its collection is a view.
+fn asking_to_keep(union: Value, measures: &[Measure]) -> ValueBuf {
+    let union = if union.str().is_some() { ValueBuf::document([("coll", union)]) } else { union.into() };
+    let own = union.view().get("pipeline");
+    if !union.view().is_document() || !own.is_missing() && !own.is_array() {
+        return union;
+    }
+    let requests = Vec::from_iter(measures.iter().map(|it| ValueBuf::document([(it.field(), Value::NULL)])));
+    let stages = ValueBuf::array(own.items().chain(requests.iter().map(ValueBuf::view)));
+    Value::from(&path::with(union.view(), "pipeline", stages.view())).into()
+}
+
+/// Undoes `asking_to_keep`.
+pub(super) fn split_kept<'s, 'a>(specs: &'s [Spec<'a>]) -> (&'s [Spec<'a>], Vec<Measure>) {
+    let kept = Vec::from_iter(specs.iter().rev().map_while(|(name, _)| Measure::of_field(name)));
+    (&specs[..specs.len() - kept.len()], kept)
 }
 
 fn window(specs: &[Spec]) -> usize {
@@ -132,7 +159,7 @@ fn window(specs: &[Spec]) -> usize {
 fn stage(rewriter: &mut Rewriter, name: &str, operand: Value) -> Result<ValueBuf> {
     match name {
         "$sort" => rewriter.sort(operand),
-        "$match" => filter(rewriter, operand),
+        "$match" => rewriter.filter(operand),
         "$project" if operand.is_document() => {
             let projection = rewriter.expression(operand)?;
             let keeps_others = Projection::parse_as(projection.view(), Dialect::Project)?.keeps_others();
@@ -144,29 +171,19 @@ fn stage(rewriter: &mut Rewriter, name: &str, operand: Value) -> Result<ValueBuf
             if !facet.is_array() || facet.is_empty() {
                 return Ok(facet.into());
             }
-            let stages = carry(rewriter, &split(facet)?, 0)?;
+            let stages = carry(rewriter, &split(facet)?, 0, &[])?;
 
             Ok(ValueBuf::array(stages.iter().map(ValueBuf::view)))
         }),
         // The rest is about the other collection's documents.
-        "$lookup" | "$graphLookup" | "$unionWith" => map_fields(operand, |name, part| match name {
+        "$lookup" | "$graphLookup" => map_fields(operand, |name, part| match name {
             "let" | "startWith" => rewriter.expression(part),
             _ => Ok(part.into()),
         }),
-        "$setWindowFields" => map_fields(operand, |name, part| match name {
-            "sortBy" => rewriter.sort(part),
-            _ => rewriter.expression(part),
-        }),
+        "$unionWith" => Ok(asking_to_keep(operand, rewriter.used())),
+        "$setWindowFields" | "$fill" => rewriter.sorted_operand(operand),
         _ => rewriter.expression(operand),
     }
-}
-
-fn filter(rewriter: &mut Rewriter, clauses: Value) -> Result<ValueBuf> {
-    map_fields(clauses, |name, clause| match name {
-        "$expr" => rewriter.expression(clause),
-        "$and" | "$or" | "$nor" => map_fields(clause, |_, branch| filter(rewriter, branch)),
-        _ => Ok(clause.into()),
-    })
 }
 
 /// An expression for a whole new document, which takes the old one's measures.

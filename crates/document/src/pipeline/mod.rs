@@ -223,6 +223,7 @@ impl Pipeline {
                 let all = [&stages::split(seeded.as_ref().map_or(own, ValueBuf::view))?, specs].concat();
                 return Self::on_collection(Some(&view.0), &all, &context);
             }
+            let (specs, kept) = measured::split_kept(specs);
             let given = match (namespace, specs) {
                 (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
                 _ => namespace
@@ -234,7 +235,7 @@ impl Pipeline {
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
-            let measured = measured::rewrite(specs, false)?;
+            let measured = measured::rewrite(specs, &kept, false)?;
             let measured =
                 measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
             let specs = measured.as_deref().unwrap_or(specs);

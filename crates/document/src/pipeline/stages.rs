@@ -72,7 +72,8 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
             let stage: Box<dyn Stage> = match name {
                 "$match" => {
                     ensure!(operand.is_document(), 15959, "the match filter must be an expression in an object");
-                    let condition = Parser::TOP_LEVEL.filter(operand)?;
+                    let mut condition = Parser::TOP_LEVEL.filter(operand)?;
+                    condition.overlook_measures();
                     super::measured::check_place(&condition, index)?;
                     Box::new(Match { condition, has_holes: false })
                 }
