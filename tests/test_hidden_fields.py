@@ -1,7 +1,9 @@
 """Scores, distances and positions are fields that no client sees, and some collections have an index that none lists."""
 
+import datetime
+
 import pytest
-from harness import ids
+from harness import fails, ids
 
 CRATE = {"$text": {"$search": "crate"}}
 SCORE = {"$meta": "textScore"}
@@ -61,3 +63,31 @@ def test_an_accumulator_sorts_by_a_score(db):
     group = {"$group": {"_id": None, "best": {"$top": order}, "last": {"$bottomN": {**order, "n": 1}}}}
     claims = indexed(db.claims, a="wet crate", b="crate")
     assert list(claims.aggregate([SEARCH, group])) == [{"_id": None, "best": "b", "last": ["a"]}]
+
+
+@pytest.mark.parametrize("unusable", [{"hidden": True}, {"collation": {"locale": "en"}}, {"partialFilterExpression": {"state": "failed"}}])
+def test_an_index_that_cannot_serve_leaves_a_capped_collection_in_order(db, unusable):
+    jobs = db.create_collection("jobs", capped=True, size=1 << 20)
+    jobs.create_index("state", **unusable)
+    jobs.insert_many({"_id": id, "state": "new"} for id in "kcta")
+    assert ids(jobs.find({"state": "new"}, batch_size=2)) == [*"kcta"]
+    assert jobs.find_one_and_update({"state": "new"}, {"$set": {"state": "run"}})["_id"] == "k"
+
+
+def test_no_filter_or_hint_sees_a_position(db):
+    jobs, position = db.create_collection("jobs", capped=True, size=1 << 20), "\x01position"
+    jobs.insert_one({"_id": 1})
+    for filter in [{position: {"$exists": False}}, {position: None}, {"$expr": {"$not": f"${position}"}}]:
+        assert ids(jobs.find(filter)) == [1]
+    with fails(2):
+        jobs.find_one(hint=[(position, 1)])
+
+
+def test_a_hint_sees_only_the_listed_indexes_of_a_time_series(db):
+    readings = db.create_collection("readings", timeseries={"timeField": "at"})
+    readings.insert_one({"_id": 1, "at": datetime.datetime(2026, 3, 1)})
+    for hint in ["$time", [("at", 1)]]:
+        with fails(2):
+            readings.find_one(hint=hint)
+    readings.create_index("at")
+    assert ids(readings.find(hint=[("at", 1)])) == [1]

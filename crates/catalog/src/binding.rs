@@ -52,7 +52,7 @@ impl Binding {
         (hint.get_str("hint").ok()? == name).then(|| Query { hint: Some(renamed()), ..query.clone() })
     }
 
-    /// If it asks for that, or would otherwise scan a capped collection by `_id`.
+    /// If it asks for that, or would otherwise scan a capped collection by `_id` in a group of format 30. A later one's planner sees to that.
     fn in_natural_order(&self, query: &Query) -> Option<Query> {
         let keys = self.capped.as_ref()?;
         let direction = match (&query.sort, &query.hint) {

@@ -12,7 +12,7 @@ pub struct TimeSeries<'a> {
 
 impl<'a> TimeSeries<'a> {
     /// The name of the index on its dates, which expires measurements and is never listed.
-    pub const INDEX: &'static str = "$time";
+    pub const INDEX: &'static str = waybill_document::TIME_INDEX;
 
     pub(crate) fn of_options(options: &'a RawDocument) -> Result<Option<Self>> {
         let invalid = |message: &str| Err(Error::new(Code::InvalidOptions, message));

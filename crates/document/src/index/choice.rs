@@ -43,7 +43,11 @@ impl Wanted<'_> {
         let options = usable.map(|(index, candidate)| self.consider(Some(index), *candidate, false));
         let options = options.filter(|(merit, plan)| plan.narrowed || merit.skips || merit.ordered && self.has_sort());
         let by_id = self.consider(None, Candidate::without_arrays(IndexSpec::primary()), false);
-        let mut options: SmallVec<[_; 2]> = [by_id].into_iter().chain(options).collect();
+        // A capped collection is scanned in the order of insertion.
+        let natural = candidates.iter().position(|it| !by_id.1.narrowed && !self.has_sort() && Cap::is_index(it.spec));
+        let natural = natural.filter(|&index| holds_all(&candidates[index]));
+        let scan = natural.map_or(by_id, |index| self.consider(Some(index), candidates[index], true));
+        let mut options: SmallVec<[_; 2]> = [scan].into_iter().chain(options).collect();
         options.sort_by(|a, b| b.0.cmp(&a.0));
         let (merit, mut best) = options.remove(0);
         let spec = |plan: &Plan| plan.index.map_or(IndexSpec::primary(), |index| candidates[index].spec);

@@ -37,3 +37,8 @@ pub(crate) use self::{
     pattern::{Field, Order},
     tuples::for_each_tuple,
 };
+
+/// The index on a time series' dates, which expires its measurements.
+pub const TIME_INDEX: &str = "$time";
+/// Each option that gives a collection an index of its own, which no client sees, and the name of that.
+pub const UNLISTED_INDEXES: [(&str, &str); 2] = [("capped", crate::Cap::INDEX), ("timeseries", TIME_INDEX)];

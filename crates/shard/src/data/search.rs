@@ -130,7 +130,8 @@ impl Search {
             Some(index)
         };
         let earlier: Vec<_> = bookmark.iter().flat_map(|it| &it.considered).filter_map(as_it_was).collect();
-        let is_offered = |index: &Index| expiring.map_or(!index.spec.is_hidden(), |id| id == index.id);
+        let is_offered =
+            |index: &Index| expiring.map_or_else(|| collection.offers(index, &filter, hint), |id| id == index.id);
         let usable: SmallVec<[&Index; 8]> = match bookmark {
             Some(_) => earlier.iter().collect(),
             None => {

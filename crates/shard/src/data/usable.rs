@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use waybill_document::{Code, Error, Filter, trusted};
+use bson::RawBsonRef;
+use waybill_document::{Cap, Code, Error, Filter, UNLISTED_INDEXES, field, trusted};
 use waybill_protocol::Timestamp;
 
 use crate::data::collections::{Build, CollectionState, Index};
@@ -16,6 +17,20 @@ impl CollectionState {
         let has_later = self.indexes.iter().any(|index| !index.is_ready_at(time) && index.is_ready_at(Timestamp::MAX));
         let owned_nothing = |group| has_later && !self.definition.ownership.included_at(group, time);
         if self.orphan_ranges.group().is_some_and(owned_nothing) { Timestamp::MAX } else { time }
+    }
+
+    /// Whether a query that begins now may go by this index. A client's hint cannot name the one that a capped collection or a
+    /// time series has for itself, but to ask for the natural order.
+    pub(super) fn offers(&self, index: &Index, filter: &Filter, hint: Option<RawBsonRef>) -> bool {
+        let is_own = || {
+            let option = UNLISTED_INDEXES.iter().find(|(_, name)| *name == index.spec.name());
+            option.is_some_and(|(option, _)| field(trusted(&self.definition.options), option).is_some())
+                && self.indexes.iter().all(|other| other.id >= index.id || other.spec.name() != index.spec.name())
+        };
+        let names_listed = |hint: RawBsonRef| {
+            hint.as_str() != Some(Cap::INDEX) && hint.as_document().is_none_or(|pattern| !pattern.is_empty())
+        };
+        !(index.spec.is_hidden() || hint.is_some_and(names_listed) && !filter.is_for_stored() && is_own())
     }
 
     /// As `Filter::with_indexes`, for a search at `time`. One that `is_resumed` goes on though its index has been hidden.

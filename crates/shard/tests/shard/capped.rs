@@ -58,7 +58,7 @@ fn an_election_leaves_every_entry_or_the_insert_and_its_retry_keeps_the_cap() {
         let left = ids(&mut primary, rawdoc! {});
         assert!(left.contains(&-1) || left.len() == ENTRIES as usize, "{} are left", left.len());
         assert!(!result(primary.call(request)).is_error());
-        assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter([-1].into_iter().chain(ENTRIES - 10..ENTRIES)));
+        assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter((ENTRIES - 10..ENTRIES).chain([-1])));
     }
 }
 
