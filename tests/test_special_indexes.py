@@ -234,3 +234,27 @@ def test_each_kind_survives_a_move_a_failover_a_backup_and_an_export(tmp_path):
             client.drop_database("yard")
             waybill(load, "--uri", cluster.uri, "--from", tmp_path / save)
             check(twins)
+
+
+def test_words_are_parted_at_a_middle_dot_and_a_soft_hyphen(db):
+    db.ships.create_index([("name", "text")])
+    names = {"エクスプレス": "ハンブルク\u30fbエクスプレス", "ｺﾝﾃﾅ": "ｺﾝﾃﾅ\uff65ﾔｰﾄﾞ", "lift": "fork\u00adlift", "manifest": "\ufeffmanifest"}
+    db.ships.insert_many({"_id": word, "name": f"{name} cargo"} for word, name in names.items())
+    for word, name in names.items():
+        assert ids(db.ships.find(search(word))) == ids(db.ships.find(search(name))) == [word]
+        assert set(ids(db.ships.find(search(f"cargo -{word}")))) == names.keys() - {word}
+
+
+def test_the_language_of_a_subdocument_with_nothing_indexed_is_not_read(db):
+    db.claims.create_index([("note", "text")])
+    foreign = {"language": "pl", "text": "skrzynia"}
+    db.claims.insert_many([{"_id": 1, "note": foreign}, {"_id": 2, "note": [foreign, "crate"]}])
+    assert ids(db.claims.find(search("crate skrzynia"))) == [2]
+
+
+@pytest.mark.waybill_only
+def test_a_search_without_the_fields_before_the_text_finds_every_match(collection):
+    collection.create_index([("depot", 1), ("note", "text")])
+    collection.insert_many([{"_id": 0, "note": "wet"}, *({"_id": n, "depot": n, "note": "wet"} for n in (1, 2)), {"note": "dry"}])
+    for others, due in [({}, [0, 1, 2]), ({"depot": {"$gt": 0}}, [1, 2]), ({"depot": {"$in": [None, 2]}}, [0, 2])]:
+        assert sorted(ids(collection.find({**search("wet"), **others}))) == due

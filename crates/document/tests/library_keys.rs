@@ -60,11 +60,12 @@ fn digest(kind: &str, name: &str) -> u64 {
     let (specs, documents) = match kind {
         "locale" => (vec![collated(rawdoc! { "locale": name })], holding([every(37, ""), strings(500)].concat())),
         "options" => (collations().map(collated).collect(), holding(strings(300))),
-        "text" => {
+        "text" | "text-2" => {
             let listed = stop_words::lookup(name.replace("nb", "no")).unwrap_or_default();
             let inflect = |word| ENDINGS.split(' ').map(|ending| format!("{word} {word}{word}{ending} ")).collect();
             let texts = if name == "none" { every(1, "x ") } else { listed.iter().map(inflect).collect() };
-            (vec![rawdoc! { "key": { "a": "text" }, "default_language": name }], holding(texts))
+            let version = if kind == "text" { 1 } else { 2 };
+            (vec![rawdoc! { "key": { "a": "text" }, "default_language": name, "keyVersion": version }], holding(texts))
         }
         _ => (vec![rawdoc! { "key": { "a": name } }], shapes(name == "2d")),
     };
@@ -76,7 +77,7 @@ fn digest(kind: &str, name: &str) -> u64 {
 }
 
 #[test]
-fn keys_are_those_of_version_1() {
+fn keys_are_those_of_their_version() {
     let now = |line: &str| {
         let [kind, name, _] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
         format!("{kind} {name} {:016x}", digest(kind, name))

@@ -171,6 +171,7 @@ impl SpecialIndexes {
         let text = indexes.clone().find_map(IndexSpec::text_fields).map(|fields| {
             let mut options = Writer::new();
             fields.write_options(&mut options);
+            fields.version().write(&mut options);
             options.finish()
         });
         let paths = [Order::Flat, Order::Sphere].map(|order| {

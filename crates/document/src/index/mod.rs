@@ -11,6 +11,7 @@ mod describe;
 mod entries;
 mod implication;
 mod intervals;
+mod key_version;
 mod long;
 mod needs;
 mod old_null;
@@ -24,6 +25,7 @@ mod union;
 
 pub use self::{
     contents::Contents,
+    key_version::KeyVersion,
     long::stored_key,
     needs::{Cover, FirstOfEach, Needs, Sample},
     pattern::KeyPattern,

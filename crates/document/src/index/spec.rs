@@ -13,7 +13,7 @@ use bson::{RawDocument, rawdoc};
 
 pub use self::keys::IndexKeys;
 use super::{
-    KeyPattern, Order, collated,
+    KeyPattern, KeyVersion, Order, collated,
     special::{self, Special},
 };
 use crate::{Collation, KeptFilter, Result, filter::Condition, text::TextFields, work};
@@ -41,6 +41,7 @@ pub struct IndexSpec {
     special: Option<Arc<Special>>,
     /// Set if the partial filter tests for null, unless the index is older than this rule: see `old_null`.
     null_excludes_undefined: bool,
+    key_version: KeyVersion,
 }
 
 impl IndexSpec {

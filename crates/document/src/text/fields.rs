@@ -7,12 +7,12 @@ use super::{
     words::{Sensitivity, words},
 };
 use crate::{
-    Result, path,
+    KeyVersion, Result, path,
     value::{Kind, Value, ValueBuf, Writer},
     work,
 };
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(crate) struct TextFields {
     weights: BTreeMap<String, i32>,
     /// As it was written.
@@ -63,7 +63,7 @@ impl TextFields {
         );
         let text = |option, default| options.get(option).present().map_or(Some(default), Value::str);
         let language_name = text("default_language", "english").unwrap_or_default().to_owned();
-        let language = Language::named(&language_name)
+        let language = Language::named(&language_name, KeyVersion::of_options(options)?)
             .ok_or_else(|| error!(CannotCreateIndex, "default_language is not valid"))?;
         let language_field = text("language_override", "language").filter(|name| path::check_name(name).is_ok());
         let language_field =
@@ -75,7 +75,11 @@ impl TextFields {
         self.language
     }
 
-    /// As `parse` reads them.
+    pub(crate) fn version(&self) -> KeyVersion {
+        self.language.version
+    }
+
+    /// As `parse` reads them, but for the version.
     pub(crate) fn write_options(&self, out: &mut Writer) {
         let weights = out.open("weights", Kind::Document);
         self.weights.iter().for_each(|(path, weight)| out.field(path, ValueBuf::from(*weight).view()));
@@ -127,7 +131,7 @@ impl TextFields {
                     let weight = weight.map_or(1.0, |weight| f64::from(*weight));
                     found.extend(value.str().map(|text| Passage { text, language, weight }));
                 }
-                Kind::Document if takes_all || leads_on() => self.gather(value, path, language, found)?,
+                Kind::Document if takes_all || self.enters(path) => self.gather(value, path, language, found)?,
                 Kind::Array if takes_all || container.is_document() && leads_on() => {
                     self.gather(value, path, language, found)?
                 }
@@ -138,12 +142,26 @@ impl TextFields {
         Ok(())
     }
 
+    /// Whether a document at this path may hold text to index, so that its language matters.
+    fn enters(&self, path: &str) -> bool {
+        let is_beneath = |weighed: &String| weighed != path || self.version() == KeyVersion::First;
+        self.weights.keys().any(|weighed| path::is_within(weighed, path) && is_beneath(weighed))
+    }
+
     fn language_of(&self, document: Value) -> Result<Option<Language>> {
         let Some(name) = document.get(&self.language_field).present() else { return Ok(None) };
         let name = name
             .str()
             .ok_or_else(|| error!(17261, "found language override field in document with non-string type"))?;
         let unknown = || error!(17262, "language override unsupported: see the field '{}'", self.language_field);
-        Language::named(name).map(Some).ok_or_else(unknown)
+        Language::named(name, self.version()).map(Some).ok_or_else(unknown)
+    }
+}
+
+/// The version is left out, so that asking again for an index finds an older one.
+impl PartialEq for TextFields {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.weights, &self.language_name, &self.language_field)
+            == (&other.weights, &other.language_name, &other.language_field)
     }
 }

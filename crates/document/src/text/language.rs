@@ -5,9 +5,15 @@ use std::{borrow::Cow, sync::OnceLock};
 use rust_stemmers::{Algorithm, Stemmer};
 use rustc_hash::FxHashSet;
 
-/// A place in `LANGUAGES`. Without one, no word is stemmed or left out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Language(Option<usize>);
+use crate::KeyVersion;
+
+/// The rules by which text becomes terms.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Language {
+    /// In `LANGUAGES`. Without one, no word is stemmed or left out.
+    place: Option<usize>,
+    pub version: KeyVersion,
+}
 
 const LANGUAGES: [(&str, &str, Algorithm); 15] = [
     ("english", "en", Algorithm::English),
@@ -34,23 +40,30 @@ const DROPPED_IN_ENGLISH: &str =
     "cannot can't could here's how's let's ought that's there's what's when's where's who's why's would";
 
 impl Language {
-    pub(super) const ENGLISH: Self = Self(Some(0));
-    pub(super) const TURKISH: Self = Self(Some(1));
+    pub(super) const ENGLISH: Self = Self { place: Some(0), version: KeyVersion::First };
 
-    pub(super) fn named(name: &str) -> Option<Self> {
+    pub(super) fn is_english(self) -> bool {
+        self.place == Some(0)
+    }
+
+    pub(super) fn is_turkish(self) -> bool {
+        self.place == Some(1)
+    }
+
+    pub(super) fn named(name: &str, version: KeyVersion) -> Option<Self> {
         let is_it = |known: &str| known.eq_ignore_ascii_case(name);
         let place = LANGUAGES.iter().position(|(long, short, _)| is_it(long) || is_it(short));
-        (place.is_some() || is_it("none")).then_some(Self(place))
+        (place.is_some() || is_it("none")).then_some(Self { place, version })
     }
 
     pub(super) fn stem(self, word: &str) -> Cow<'_, str> {
-        self.0.map_or(word.into(), |place| Stemmer::create(LANGUAGES[place].2).stem(word))
+        self.place.map_or(word.into(), |place| Stemmer::create(LANGUAGES[place].2).stem(word))
     }
 
     /// The word must be in lower case.
     pub(super) fn is_stop_word(self, word: &str) -> bool {
         static LISTS: [OnceLock<FxHashSet<&str>>; LANGUAGES.len()] = [const { OnceLock::new() }; _];
-        self.0.is_some_and(|place| LISTS[place].get_or_init(|| stop_words(LANGUAGES[place].1)).contains(word))
+        self.place.is_some_and(|place| LISTS[place].get_or_init(|| stop_words(LANGUAGES[place].1)).contains(word))
     }
 }
 

@@ -40,15 +40,15 @@ impl TextSearch {
         let text = text.str().ok_or_else(|| mistyped(FIELDS[0]))?;
         let flag = |flag: Option<Value>, name| flag.map_or(Some(false), Value::boolean).ok_or_else(|| mistyped(name));
         let heeded = Sensitivity { case: flag(case, FIELDS[2])?, diacritics: flag(diacritics, FIELDS[3])? };
+        let fields =
+            operand.get(Self::INDEX).present().map(|it| TextFields::parse(it, std::iter::empty())).transpose()?;
         let language = language.map(|name| {
             let name = name.str().ok_or_else(|| mistyped(FIELDS[1]))?;
-            Language::named(name)
+            Language::named(name, fields.as_ref().map(TextFields::version).unwrap_or_default())
                 .ok_or_else(|| error!(BadValue, "unsupported language: {name:?} for text index version 3"))
         });
         let is_known = |name| FIELDS.contains(&name) || name == Self::INDEX;
         ensure!(operand.fields().all(|(name, _)| is_known(name)), BadValue, "extra fields in $text");
-        let fields =
-            operand.get(Self::INDEX).present().map(|it| TextFields::parse(it, std::iter::empty())).transpose()?;
         let language = language.transpose()?.or(fields.as_ref().map(TextFields::language)).unwrap_or(Language::ENGLISH);
         let (sought, none) = (Terms::default(), Terms { heeded, ..Terms::default() });
         let mut search = Self { language, sought, wanted: none.clone(), unwanted: none, phrases: Vec::new(), fields };

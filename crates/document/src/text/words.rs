@@ -10,7 +10,7 @@ use icu_properties::props::{
 };
 
 use super::language::Language;
-use crate::work;
+use crate::{KeyVersion, work};
 
 /// Which differences between words count. An index heeds neither.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,14 +29,20 @@ const STEMMED_BYTES_MAX: usize = 1024;
 const STEM_WORK: usize = 400;
 /// For each byte of text that is not all ASCII.
 const LOOKUP_WORK: usize = 40;
+/// Unicode's hyphens that are no dashes, and two signs that it once called terminal. MongoDB parts words at them.
+const MORE_DELIMITERS: [char; 5] = ['\u{ad}', '\u{30fb}', '\u{ff65}', '\u{836}', '\u{166d}'];
+/// The byte order mark, and an accent that decomposes to ASCII. MongoDB drops them.
+const MORE_DIACRITICS: [char; 2] = ['\u{feff}', '\u{1fef}'];
 
 pub(super) fn words(text: &str, language: Language) -> impl Iterator<Item = Word<'_>> {
     static ASCII: LazyLock<[bool; 128]> =
         LazyLock::new(|| std::array::from_fn(|code| is_delimiter(char::from(code as u8))));
     work::charge(text.len() * if text.is_ascii() { 4 } else { 2 * LOOKUP_WORK });
     let mut ascii = *ASCII;
-    ascii[usize::from(b'\'')] = language != Language::ENGLISH;
-    let parts = text.split(move |it: char| ascii.get(it as usize).copied().unwrap_or_else(|| is_delimiter(it)));
+    ascii[usize::from(b'\'')] = !language.is_english();
+    let parts_words =
+        move |it| is_delimiter(it) || language.version != KeyVersion::First && MORE_DELIMITERS.contains(&it);
+    let parts = text.split(move |it: char| ascii.get(it as usize).copied().unwrap_or_else(|| parts_words(it)));
     parts.filter(|part| !part.is_empty()).inspect(|_| work::charge(16)).map(move |written| Word { written, language })
 }
 
@@ -57,12 +63,12 @@ impl Word<'_> {
             Cow::Borrowed(word) => self.language.stem(word),
             Cow::Owned(word) => self.language.stem(&word).into_owned().into(),
         };
-        if heeded.diacritics { stem } else { without_diacritics(stem) }
+        if heeded.diacritics { stem } else { without_diacritics(stem, self.language) }
     }
 
     /// The first byte of its term, in lower case, if that is plain without stemming it, which is most of the work.
     pub(super) fn initial(&self) -> Option<u8> {
-        let is_kept = |first: &u8| first.is_ascii_alphanumeric() && self.language != Language::TURKISH;
+        let is_kept = |first: &u8| first.is_ascii_alphanumeric() && !self.language.is_turkish();
         self.written.bytes().next().filter(is_kept).map(|first| first.to_ascii_lowercase())
     }
 }
@@ -71,7 +77,7 @@ impl Sensitivity {
     /// Without the differences that do not count.
     pub(super) fn fold(self, text: &str, language: Language) -> Cow<'_, str> {
         let text = if self.case { text.into() } else { lowered(text, language) };
-        if self.diacritics { text } else { without_diacritics(text) }
+        if self.diacritics { text } else { without_diacritics(text, language) }
     }
 }
 
@@ -85,7 +91,7 @@ fn is_delimiter(it: char) -> bool {
 }
 
 fn lowered(text: &str, language: Language) -> Cow<'_, str> {
-    if text.is_ascii() && language != Language::TURKISH {
+    if text.is_ascii() && !language.is_turkish() {
         work::charge(text.len());
         return if text.bytes().any(|it| it.is_ascii_uppercase()) {
             text.to_ascii_lowercase().into()
@@ -94,17 +100,18 @@ fn lowered(text: &str, language: Language) -> Cow<'_, str> {
         };
     }
     work::charge(LOOKUP_WORK / 2 * text.len());
-    let (mapper, is_turkish) = (CaseMapper::new(), language == Language::TURKISH);
+    let (mapper, is_turkish) = (CaseMapper::new(), language.is_turkish());
     text.chars().map(|it| if is_turkish { mapper.simple_fold_turkic(it) } else { mapper.simple_fold(it) }).collect()
 }
 
-fn without_diacritics(text: Cow<'_, str>) -> Cow<'_, str> {
+fn without_diacritics(text: Cow<'_, str>, language: Language) -> Cow<'_, str> {
     if text.is_ascii() {
         return text;
     }
     work::charge(LOOKUP_WORK * text.len());
     let (apart, together) = (DecomposingNormalizer::new_nfd(), ComposingNormalizer::new_nfc());
+    let kept = text.chars().filter(|it| language.version == KeyVersion::First || !MORE_DIACRITICS.contains(it));
     together
-        .normalize_iter(apart.normalize_iter(text.chars()).filter(|it| it.is_ascii() || !Diacritic::for_char(*it)))
+        .normalize_iter(apart.normalize_iter(kept).filter(|it| it.is_ascii() || !Diacritic::for_char(*it)))
         .collect()
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{CollectionEntry, IndexChoice, Route};
-use waybill_document::{Code, IndexSpec, trusted};
-use waybill_protocol::{Document, IndexId, request};
+use waybill_document::{Code, IndexSpec, KeyVersion, trusted};
+use waybill_protocol::{Document, IndexId, VersionGate, request};
 
 use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
@@ -27,7 +27,10 @@ impl Operation {
     /// Checks the specifications, creates the collection if need be, and returns when the indexes are built.
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
         if self.transaction().is_some() {
-            return perform_noted!(self, async { self.index_in_transaction(namespace, &parse_all(&specs)?).await });
+            return perform_noted!(self, async {
+                let specs = Ddl::of(&self.worker).new_indexes(&specs).await?;
+                self.index_in_transaction(namespace, &specs).await
+            });
         }
         self.change(namespace, async move |worker, namespace| {
             let created = worker.create_indexes(namespace, &specs).await?;
@@ -115,8 +118,20 @@ impl Ddl {
         }
     }
 
-    pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+    /// Each with the latest keys that every member can make. Only those of text and wildcard indexes have changed.
+    async fn new_indexes(&self, specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
         let specs = parse_all(specs)?;
+        let is_open = specs.iter().any(IndexSpec::reads_other_paths)
+            && VersionGate::SECOND_KEYS.is_open_at(self.cluster_version().await?);
+        let keyed = |spec: IndexSpec| {
+            let version = if is_open && spec.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
+            spec.with_key_version(version)
+        };
+        specs.into_iter().map(keyed).collect()
+    }
+
+    pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+        let specs = self.new_indexes(specs).await?;
         let (mut created_collection, mut has_given_way) = (false, false);
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;

@@ -9,17 +9,13 @@ use super::IndexSpec;
 use crate::{
     Collation, Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
-    index::{KeyPattern, old_null, special::Special},
+    index::{KeyPattern, KeyVersion, old_null, special::Special},
     trusted,
     value::{Kind, Value, ValueBuf, Writer},
 };
 
 /// An option that is stored and never listed.
 const NULL_EXCLUDES_UNDEFINED: &str = "nullExcludesUndefined";
-/// Another, of an index whose keys come from libraries.
-const KEY_VERSION: &str = "keyVersion";
-/// `tests/library_keys.rs` fails if any of those keys changes.
-const LIBRARY_KEYS_VERSION: i32 = 1;
 
 impl IndexSpec {
     /// From an entry of `createIndexes`.
@@ -36,6 +32,13 @@ impl IndexSpec {
             );
         }
         Ok(index)
+    }
+
+    /// For an index that has yet to be built.
+    pub fn with_key_version(self, key_version: KeyVersion) -> Result<Self> {
+        let next = Self { key_version, ..self };
+        let special = Special::parse(&mut next.pattern.clone(), (&next.to_document()).into())?.map(Arc::new);
+        Ok(Self { special, ..next })
     }
 
     /// From a specification that `parse` has accepted. Its filter is compiled only when it is needed.
@@ -63,6 +66,7 @@ impl IndexSpec {
             special,
             collation: Collation::of_options(trusted(bytes))?,
             null_excludes_undefined: false,
+            key_version: KeyVersion::of_options(spec)?,
         };
         for (option, value) in spec.fields() {
             if option == "partialFilterExpression" {
@@ -137,7 +141,7 @@ impl IndexSpec {
             Ok(value.is_true())
         };
         match option {
-            "key" | "ns" => {}
+            "key" | "ns" | KeyVersion::OPTION => {}
             "name" => {
                 let name = value.str().ok_or_else(|| error!(TypeMismatch, "The field 'name' must be a string"))?;
                 ensure!(
@@ -167,12 +171,6 @@ impl IndexSpec {
             }
             "v" => ensure!(matches!(value.integer(), Some(1 | 2)), CannotCreateIndex, "Invalid index version: {value}"),
             "collation" => ensure!(!value.is_empty(), BadValue, "The field 'collation' cannot be an empty object."),
-            KEY_VERSION => ensure!(
-                value.small_integer() == Some(LIBRARY_KEYS_VERSION),
-                CannotCreateIndex,
-                "the keys of index {} are of version {value}, which this release cannot make",
-                self.name
-            ),
             "weights" | "wildcardProjection" => {
                 let kind = if option == "weights" { "text" } else { "wildcard" };
                 let is_fit = self.special().is_some_and(|special| special.name() == kind);
@@ -229,7 +227,7 @@ impl IndexSpec {
         }
         self.special.iter().for_each(|special| special.write_options(&mut spec));
         if !self.is_plain() {
-            spec.field(KEY_VERSION, ValueBuf::from(LIBRARY_KEYS_VERSION).view());
+            self.key_version.write(&mut spec);
         }
         if self.null_excludes_undefined {
             spec.field(NULL_EXCLUDES_UNDEFINED, ValueBuf::from(true).view());
@@ -242,7 +240,7 @@ impl IndexSpec {
         let mut listed = Writer::new();
         let shown = Value::from(stored)
             .elements()
-            .filter(|option| ![NULL_EXCLUDES_UNDEFINED, KEY_VERSION].contains(&option.key()));
+            .filter(|option| ![NULL_EXCLUDES_UNDEFINED, KeyVersion::OPTION].contains(&option.key()));
         shown.for_each(|option| listed.raw(option.raw));
         listed.finish()
     }

@@ -4,9 +4,9 @@
 
 use super::{Tails, exact, joined};
 use crate::{
-    Projection, Result, Sort,
+    Cap, Projection, Result, Sort,
     filter::{Condition, Test},
-    index::{Field, IndexSpec, KeyRange, Order, Plan, bounds},
+    index::{Field, IndexSpec, KeyRange, KeyVersion, Order, Plan, bounds},
     key,
     metadata::Measure,
     path,
@@ -22,6 +22,7 @@ pub(in crate::index) struct Wildcard {
     covers_listed: bool,
     /// As it was given.
     projection: ValueBuf,
+    version: KeyVersion,
 }
 
 const OPTION: &str = "wildcardProjection";
@@ -38,6 +39,7 @@ impl Wildcard {
             listed: vec![root.unwrap_or("_id").to_owned()],
             covers_listed: root.is_some(),
             projection: given.into(),
+            version: KeyVersion::of_options(options)?,
         };
         if !given.is_missing() {
             ensure!(
@@ -77,6 +79,7 @@ impl Wildcard {
     fn covers(&self, path: &str) -> bool {
         work::charge(8 * self.listed.len());
         self.listed.iter().any(|listed| path::is_within(path, listed)) == self.covers_listed
+            && (path != Cap::POSITION || self.version == KeyVersion::First)
     }
 
     pub(super) fn tails(&self, document: Value, is_wanted: &dyn Fn(&[u8]) -> bool, visit: &mut dyn FnMut(&[u8])) {
