@@ -121,8 +121,7 @@ impl Ddl {
     /// Each with the latest keys that every member can make. Only those of text and wildcard indexes have changed.
     async fn new_indexes(&self, specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
         let specs = parse_all(specs)?;
-        let is_open = specs.iter().any(IndexSpec::reads_other_paths)
-            && VersionGate::SECOND_KEYS.is_open_at(self.cluster_version().await?);
+        let is_open = specs.iter().any(IndexSpec::reads_other_paths) && self.is_open(VersionGate::SECOND_KEYS).await?;
         let keyed = |spec: IndexSpec| {
             let version = if is_open && spec.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
             spec.with_key_version(version)

@@ -4,7 +4,6 @@
 //! and a group runs its statements in order. Those for different groups cannot tell their order, unless one changes a shard key.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bson::oid::ObjectId;
 use waybill_catalog::Route;
@@ -131,13 +130,9 @@ impl Operation {
 impl Ddl {
     /// Errs towards no, rather than wait for a catalog that is silent.
     async fn may_supply_upserts(&self) -> bool {
-        let is_open = &self.process().may_supply_upserts;
-        if !is_open.load(Relaxed)
-            && let Some(Ok(version)) = self.unless_silent(&[GroupId::CATALOG], self.cluster_version()).await
-        {
-            is_open.fetch_or(VersionGate::SUPPLIED_UPSERTS.is_open_at(version), Relaxed);
-        }
-        is_open.load(Relaxed)
+        let gate = VersionGate::SUPPLIED_UPSERTS;
+        self.has_found_open(gate)
+            || matches!(self.unless_silent(&[GroupId::CATALOG], self.is_open(gate)).await, Some(Ok(true)))
     }
 }
 

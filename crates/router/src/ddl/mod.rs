@@ -34,7 +34,6 @@ mod views;
 mod vouching;
 
 use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, SystemCollection};
@@ -74,8 +73,6 @@ pub(crate) struct Shared {
     reconciliations: Reconciliations,
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     copies_renewed_in: Mutex<Term>,
-    /// That gate has been found open.
-    may_supply_upserts: AtomicBool,
 }
 
 #[derive(Default)]

@@ -28,7 +28,7 @@ mod views;
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use waybill_protocol::{CollectionId, GroupId};
 
@@ -79,6 +79,8 @@ pub(crate) struct Shared {
     routes: Routes,
     /// The latest count that this router has read.
     restored_batches: AtomicU64,
+    /// The highest that it has read.
+    cluster_version: AtomicU32,
 }
 
 #[derive(Default)]

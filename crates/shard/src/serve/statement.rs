@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
 use waybill_document::{
-    Cap, Code, Error, Filter, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as, trusted,
+    Cap, Code, Error, Filter, MetaField, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as,
+    trusted,
 };
 use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
 
@@ -163,6 +164,7 @@ fn execute_metered(
                 txns.await_upserts(context.collection.id(), &search.filter)?;
             }
             let new = update.upsert(&search.filter, &clock_for(env, log, update), ObjectId::from_bytes(*new_id))?;
+            let new = MetaField::upserted(trusted(&context.collection.definition.options), &search.filter, new)?;
             let new = Document::from(new.into_bytes());
             let image = (*image == Some(Image::After)).then(|| new.clone());
             let result =
