@@ -163,3 +163,10 @@ def test_an_upsert_with_a_long_search_keeps_its_order(db, order, first):
     matches = [{"_id": 3, "rank": 5}, {"_id": 1, "rank": 4}, {"_id": 4, "rank": [1, 9]}, {"_id": 5, "rank": 3, "tag": 1}, {"_id": 2, "rank": 2}]
     log.insert_many([*others[:3000], *({**match, "job": 7} for match in matches), *others[3000:]])
     assert log.find_one_and_update({"job": 7}, {"$set": {"job": 8}}, upsert=True, **order)["_id"] == first
+
+
+def test_statistics_give_the_limits(db):
+    log = db.create_collection("log", capped=True, size=65536, max=500)
+    [stage] = log.aggregate([{"$collStats": {"storageStats": {"scale": 1024}}}])
+    for stats in [db.command("collStats", "log", scale=1024), stage["storageStats"]]:
+        assert (stats["max"], stats["maxSize"]) == (500, 64)

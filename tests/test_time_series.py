@@ -74,3 +74,24 @@ def test_the_order_of_a_series_fields_does_not_split_it(db, key):
     for _ in range(2):
         readings.update_one({"reefer": other, "at": NOW}, {"$inc": {"n": 1}}, upsert=True)
     assert [it["n"] for it in readings.find()] == [2]
+
+
+def test_it_can_be_created_again_with_its_options_written_otherwise(db):
+    for options in [SERIES, dict(reversed(SERIES.items())), {"granularity": "seconds", **SERIES}]:
+        db.command("create", "readings", timeseries=options)
+    with fails(48):
+        db.command("create", "readings", timeseries={**SERIES, "granularity": "hours"})
+
+
+@pytest.mark.waybill_only
+def test_out_keeps_just_the_indexes_that_it_has(db):
+    readings = db.create_collection("readings", timeseries=SERIES)
+    db.raw.insert_one({"at": NOW})
+    db.command("collMod", "readings", index={"name": "reefer_1_at_1", "hidden": True})
+    for _ in range(2):
+        defined = definition(readings)
+        db.raw.aggregate([{"$out": "readings"}])
+        assert definition(readings) == defined and readings.count_documents({}) == 1
+        readings.drop_indexes()
+    with fails(238):
+        db.raw.aggregate([{"$out": {"db": db.name, "coll": "new", "timeseries": SERIES}}])

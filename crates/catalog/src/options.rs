@@ -20,13 +20,18 @@ pub struct Modification {
 impl CollectionEntry {
     /// For an entry that has not been stored yet.
     pub fn with_options(self, options: &RawDocument) -> Result<Self> {
-        Validator::parse(options)?;
-        check_new_options(options)?;
-        let mut entry = self.with_restored_options(options)?;
+        let mut entry = self.with_options_alone(options)?;
         if let Some(spec) = TimeSeries::of_options(options)?.map_or(Ok(None), |series| series.series_index())? {
             entry.begin_with(&spec.inheriting(entry.collation()?));
         }
         Ok(entry)
+    }
+
+    /// As `with_options`, without the ordinary index that a time series begins with.
+    pub fn with_options_alone(self, options: &RawDocument) -> Result<Self> {
+        Validator::parse(options)?;
+        check_new_options(options)?;
+        self.with_restored_options(options)
     }
 
     /// The rule need not compile, since an earlier release may have accepted it. It then fails the writes that need it.
@@ -72,7 +77,11 @@ impl CollectionEntry {
 
     /// Whether `create` with these options would have made this collection.
     pub fn has_options(&self, options: &RawDocument) -> bool {
-        let effective = |options| overlaid(&defaults(), options);
+        let effective = |options: &RawDocument| {
+            let series = options.get_document("timeseries").ok().map(TimeSeries::in_full);
+            let series = RawDocumentBuf::from_iter(series.map(|series| (bson::cstr!("timeseries"), series)));
+            overlaid(&overlaid(&defaults(), options), &series)
+        };
         compare((&effective(options)).into(), (&effective(trusted(&self.options))).into())
             .is_ok_and(|order| order.is_eq())
     }

@@ -52,6 +52,20 @@ impl<'a> TimeSeries<'a> {
         Ok(Some(Self { time, meta, lifetime }))
     }
 
+    /// The option `timeseries` in one order, and with its defaults.
+    pub(crate) fn in_full(given: &RawDocument) -> RawDocumentBuf {
+        let span = match given.get_str("granularity") {
+            Ok("minutes") => 86_400,
+            Ok("hours") => 2_592_000,
+            _ => 3600,
+        };
+        let defaults = rawdoc! {
+            "timeField": null, "metaField": null, "granularity": "seconds",
+            "bucketMaxSpanSeconds": span, "bucketRoundingSeconds": null,
+        };
+        crate::options::overlaid(&defaults, given)
+    }
+
     pub(crate) fn time_index(&self) -> Result<IndexSpec> {
         let mut spec =
             rawdoc! { "key": RawDocumentBuf::from_iter([(self.time, 1)]), "name": Self::INDEX, "global": false };

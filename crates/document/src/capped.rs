@@ -35,6 +35,14 @@ impl Cap {
         Ok(Some(Self { bytes, documents: limit("max").unwrap_or(u64::MAX) }))
     }
 
+    pub fn bytes(self) -> u64 {
+        self.bytes
+    }
+
+    pub fn documents(self) -> Option<u64> {
+        Some(self.documents).filter(|&most| most < u64::MAX)
+    }
+
     /// For documents as they are stored.
     pub fn holds(self, documents: u64, bytes: u64) -> bool {
         documents <= self.documents && bytes.saturating_sub(documents * Self::POSITION_BYTES) <= self.bytes

@@ -51,6 +51,9 @@ impl Destination {
             if is_out { 16990 } else { Code::TypeMismatch.0 },
             "{name} requires a string or an object, not {operand}"
         );
+        if is_out && !operand.get("timeseries").is_missing() {
+            return Err(crate::Error::unsupported("timeseries in $out"));
+        }
         let namespace = named_by(database, name, operand)?;
         let namespace = namespace.ok_or_else(|| error!(40414, "BSON field '$merge.into' is missing but required"))?;
         let (database, collection) = path::split(&namespace);

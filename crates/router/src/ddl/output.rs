@@ -66,7 +66,7 @@ impl Operation {
         let again = |index: &Document| shared(IndexSpec::to_make_again(trusted(index), trusted(&options)));
         let indexes: Vec<_> = definition.indexes.iter().map(again).collect();
         let create = async move |worker: &Ddl, _: &str| {
-            let prepare = |new| CollectionEntry { is_temporary: true, ..new }.with_options(trusted(&options));
+            let prepare = |new| CollectionEntry { is_temporary: true, ..new }.with_options_alone(trusted(&options));
             let made = worker.create_with(&held.1, &prepare).await?.0.entry().id;
             if !indexes.is_empty() {
                 worker.create_indexes(&held.1, &indexes).await?;

@@ -5,7 +5,7 @@
 
 use bson::raw::CString;
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, trusted};
+use waybill_document::{Cap, Code, Error, trusted};
 use waybill_router::{CollectionInfo, Extent, GroupSize, Measured, Operation, Result};
 
 use crate::arguments::{Arguments, LooseBool};
@@ -26,14 +26,13 @@ pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -
     call.arguments.ignore::<LooseBool>(&["verbose"])?;
     call.finish_arguments()?;
     let (collection, groups) = measure(operation, &namespace).await?.unzip();
-    let (groups, is_capped) = (groups.unwrap_or_default(), collection.as_ref().is_some_and(is_capped));
-    let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale, is_capped))));
+    let (groups, cap) = (groups.unwrap_or_default(), collection.as_ref().and_then(cap_of));
+    let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale, cap))));
     call.reply
         .string("ns", &namespace)
         .boolean("sharded", collection.as_ref().is_some_and(|it| it.shard_key.is_some()));
-    call.reply.fields(
-        &groups.iter().fold(Figures::default(), |sum, (_, part)| sum.plus(part)).storage_stats(scale, is_capped),
-    );
+    call.reply
+        .fields(&groups.iter().fold(Figures::default(), |sum, (_, part)| sum.plus(part)).storage_stats(scale, cap));
     call.reply
         .count("nchunks", collection.map_or(0, |it| it.ranges.len() as u64))
         .document("shards", shards.as_bytes());
@@ -61,11 +60,11 @@ pub(super) async fn coll_stats_stage(
         return Ok(Vec::from_iter(latency));
     }
     let (collection, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
-    let is_capped = is_capped(&collection);
+    let cap = cap_of(&collection);
     let documents = groups.into_iter().map(|(group, figures)| {
         let mut document = rawdoc! { "ns": namespace.as_str(), "shard": group, "localTime": call.wall_clock() };
         if let Some(scale) = scale {
-            document.append(cstr!("storageStats"), figures.storage_stats(scale, is_capped));
+            document.append(cstr!("storageStats"), figures.storage_stats(scale, cap));
         }
         if wants_count {
             document.append(cstr!("count"), number(figures.count));
@@ -238,8 +237,8 @@ async fn measure(
     Ok(None)
 }
 
-fn is_capped(collection: &CollectionInfo) -> bool {
-    trusted(&collection.options).get_bool("capped").is_ok()
+fn cap_of(collection: &CollectionInfo) -> Option<Cap> {
+    Cap::of_options(trusted(&collection.options)).ok().flatten()
 }
 
 fn by_group(sizes: Vec<GroupSize>) -> Vec<(String, Figures)> {
@@ -262,20 +261,25 @@ impl Figures {
         self.indexes.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    fn storage_stats(&self, scale: u64, is_capped: bool) -> RawDocumentBuf {
-        rawdoc! {
+    fn storage_stats(&self, scale: u64, cap: Option<Cap>) -> RawDocumentBuf {
+        let mut stats = rawdoc! {
             "size": number(self.data / scale),
             "count": number(self.count),
             "avgObjSize": number(self.data / self.count.max(1)),
             "numOrphanDocs": 0,
             "storageSize": number(self.storage / scale),
-            "capped": is_capped,
+            "capped": cap.is_some(),
             "nindexes": number(self.indexes.len() as u64),
             "totalIndexSize": number(self.index_bytes() / scale),
             "indexSizes": by_name(self.indexes.iter().map(|(name, bytes)| (name, number(bytes / scale)))),
             "totalSize": number((self.storage + self.index_bytes()) / scale),
             "scaleFactor": number(scale),
+        };
+        if let Some(cap) = cap {
+            stats.append(cstr!("max"), number(cap.documents().unwrap_or(0)));
+            stats.append(cstr!("maxSize"), number(cap.bytes() / scale));
         }
+        stats
     }
 }
 
