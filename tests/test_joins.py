@@ -200,3 +200,13 @@ def test_variables_reach_every_command(collection):
 
 def test_a_pipeline_can_list_its_own_documents(db):
     assert ids(db.aggregate([{"$documents": [{"_id": 2}, {"_id": 1}]}, BY_ID])) == [1, 2]
+
+
+@pytest.mark.parametrize("stage", ["$out", "$merge"])
+def test_a_snapshot_session_stores_what_its_snapshot_shows(client, db, collection, stage):
+    collection.insert_many({"_id": id} for id in range(3000))
+    with client.start_session(snapshot=True) as session:
+        for report in ["first", "second"]:
+            collection.aggregate([{stage: report}], session=session)
+            assert db[report].count_documents({}) == 3000
+            collection.delete_many({"_id": {"$gte": 10}})

@@ -193,7 +193,10 @@ impl Operation {
 
         let start = match self.scope {
             Scope::Transaction(_) => Start::Unfixed,
-            _ if others.is_empty() => Start::Unfixed,
+            // One that writes will go on outside its snapshot's scope.
+            _ if others.is_empty() && !(destination.is_some() && matches!(self.scope, Scope::Snapshot(_))) => {
+                Start::Unfixed
+            }
             Scope::Snapshot(Some(at)) => Start::At(at),
             _ => {
                 let own = pipeline.source().map(|source| (namespace, shared(source.filter.clone())));
@@ -237,7 +240,16 @@ impl Operation {
     ) -> Result<Batch, Cause> {
         match destination {
             Some(destination) => {
-                self.write_results(aggregation, destination).await?;
+                if let Scope::Snapshot(at) = self.scope {
+                    // Only its reads are of the snapshot.
+                    let read_time = self.read_time;
+                    self.scope = Scope::Plain;
+                    let written = self.write_results(aggregation, destination).await;
+                    (self.scope, self.read_time) = (Scope::Snapshot(at), read_time);
+                    written?;
+                } else {
+                    self.write_results(aggregation, destination).await?;
+                }
                 Ok(Batch { documents: Vec::new(), cursor: None, resume_token: None })
             }
             None => self.first_batch(cursor_namespace, Results::of_pipeline(aggregation), batching).await,
@@ -264,9 +276,6 @@ impl Operation {
                 Code::OperationNotSupportedInTransaction,
                 "$out and $merge cannot be used in a transaction",
             )),
-            Scope::Snapshot(_) => {
-                Err(Cause::new(Code::InvalidOptions, "$out and $merge cannot have read concern snapshot"))
-            }
             _ => Ok(()),
         }
     }
