@@ -58,6 +58,14 @@ def test_a_join_reads_the_scores_of_a_view(db):
     assert scores(claims.aggregate([{"$lookup": join}, {"$replaceWith": {"$first": "$j"}}])) == {"a": 0.75, "b": 1.1}
 
 
+def test_a_query_and_a_further_view_read_the_scores_of_a_view(db):
+    indexed(db.claims, a="wet crate", b="crate")
+    crates = db.create_collection("crates", viewOn="claims", pipeline=[SEARCH])
+    scored = db.create_collection("scored", viewOn="crates", pipeline=[SCORED])
+    for found in [crates.aggregate([SCORED]), crates.find({}, {"score": SCORE}), scored.find()]:
+        assert scores(found) == {"a": 0.75, "b": 1.1}
+
+
 def test_an_accumulator_sorts_by_a_score(db):
     order = {"sortBy": {"score": SCORE}, "output": "$_id"}
     group = {"$group": {"_id": None, "best": {"$top": order}, "last": {"$bottomN": {**order, "n": 1}}}}

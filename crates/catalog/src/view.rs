@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use bson::raw::CStr;
 use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{
-    Access, Code, Collation, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces,
-    trusted,
+    Access, Code, Collation, Environment, Error, NO_METADATA, Pipeline, Resources, Result, UpdateContext, Variables,
+    namespaces, trusted,
 };
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Document, GroupId, Install, Timestamp};
 
@@ -69,7 +69,10 @@ impl View {
     /// Whether it can be read.
     pub fn check_stages(&self, namespace: &str, time: UpdateContext, resources: Resources) -> Result<()> {
         self.check_reach(namespace)?;
-        self.parse(namespace, &self.stages_at(time)?, resources)
+        match self.parse(namespace, &self.stages_at(time)?, resources) {
+            Err(error) if error.code == NO_METADATA => Ok(()),
+            checked => checked,
+        }
     }
 
     /// Whether it may come back from a backup. Stages that parsed at another time, or in an earlier release, may not parse

@@ -13,6 +13,9 @@ use crate::{
     work,
 };
 
+/// For a `$meta` with no search before it. Stages that fail so by themselves may yet be right after those of a view.
+pub const NO_METADATA: crate::Code = crate::Code(40218);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Measure {
     TextScore,
@@ -69,7 +72,7 @@ impl Measure {
     }
 
     pub(crate) fn unavailable(self) -> Error {
-        error!(40218, "query requires {} metadata, but it is not available", self.name())
+        error!({ NO_METADATA.0 }, "query requires {} metadata, but it is not available", self.name())
     }
 
     pub(crate) fn reference(self) -> ValueBuf {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_document::{
-    Access, Code, Collation, Destination, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables,
-    namespaces, trusted,
+    Access, Code, Collation, Destination, Environment, Feed, Host, NO_METADATA, Pipeline, Sorter, Source, Task,
+    Variables, namespaces, trusted,
 };
 use waybill_protocol::{Document, Timestamp};
 
@@ -182,7 +182,12 @@ impl Operation {
                 Environment { explains: false, database, resources, collation, seed: seed.into(), given, views },
             )
         };
-        let mut pipeline = parse()?;
+        let parsed = parse();
+        if own.is_some() && given.is_empty() && parsed.as_ref().is_err_and(|error| error.code == NO_METADATA) {
+            // This fails otherwise for a view, which is then read as one.
+            Box::pin(self.current_route(namespace)).await?;
+        }
+        let mut pipeline = parsed?;
         if pipeline.source().is_none() {
             self.met_collation = Some(collation);
         }
