@@ -4,14 +4,14 @@ import json
 from pathlib import Path
 
 import pytest
-from differential import arguments, compare, known
+from differential import arguments, compare, known, mixtures
 from differential.layouts import LAYOUTS, Subject
 
 CASES = Path(__file__).parent / "differential/cases"
 
 
 @pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: layout.name)
-@pytest.mark.parametrize("name", ["found", "batch", "reports", "collations", "places", "text", "wildcards", "capped", "time_series"])
+@pytest.mark.parametrize("name", ["found", "batch", "reports", *mixtures.FAMILIES])
 def test_answers_are_mongodbs(cluster, name, layout):
     """A case that `differs` says why, and must not agree in the layout that it names."""
     cases = list(compare.read(CASES / f"{name}.jsonl"))

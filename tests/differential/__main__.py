@@ -18,7 +18,7 @@ from pathlib import Path
 import pymongo
 from harness import Cluster, free_ports
 
-from . import commands, compare, known, special
+from . import commands, compare, known, mixtures
 from .layouts import LAYOUTS, PLAIN, Subject
 
 CASES_PER_DATA_SET = 100
@@ -50,7 +50,7 @@ def general():
 def generate(count, family=None):
     for number in range(count):
         if number % (CASES_PER_SPECIAL_DATA_SET if family else CASES_PER_DATA_SET) == 0:
-            data, make = special.FAMILIES.get(family, general)()
+            data, make = mixtures.FAMILIES.get(family, general)()
         yield {**data, **make(data["collections"]["main"])}
 
 
@@ -116,7 +116,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=8)
     parser.add_argument("--cases", type=int, default=1000, help="for each seed")
-    parser.add_argument("--family", choices=special.FAMILIES, help="in place of the general commands")
+    parser.add_argument("--family", choices=mixtures.FAMILIES, help="in place of the general commands")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--differences", default="../target/differences.jsonl")
     parser.add_argument("--record", help="a file for the cases that agree, as cases/batch.jsonl was made")

@@ -34,6 +34,12 @@ def has_output(command):
     return any("$out" in stage or "$merge" in stage for stage in command.get("pipeline", []))
 
 
+def hinted(command, hint):
+    if "deletes" in command:
+        return {**command, "deletes": [{**statement, "hint": hint} for statement in command["deletes"]]}
+    return {**command, "hint": hint}
+
+
 class Subject:
     """One layout of some collections, on one server or router."""
 
@@ -52,6 +58,10 @@ class Subject:
             return None
         if "capped" in case.get("options", {}) and self.layout.shard_key:
             return None
+        if any(index.get("unique") and index["name"] == "needed" for index in case["indexes"]) and self.layout.shard_key:
+            return None
+        if "hint" in case and self.client.is_mongos:
+            command = hinted(command, case["hint"])
         self._load(case)
         if writes and not self.layout.in_transaction or has_output(command):
             self._collections = None
@@ -108,6 +118,9 @@ class Subject:
                 self._database[name].delete_many({})
                 if case["collections"].get(name):
                     self._database[name].insert_many(case["collections"][name])
+            for name, view in case.get("views", {}).items():
+                self._database.drop_collection(name)
+                self._database.command("create", name, **view)
         if self._indexes != wanted:
             for name in case["collections"]:
                 self._database[name].drop_indexes()

@@ -276,4 +276,24 @@ def time_series():
     return data, make
 
 
-FAMILIES = {family.__name__: family for family in (collations, places, text, wildcards, capped, time_series)}
+def sensors():
+    """A time series whose `metaField` holds documents, with their fields in any order."""
+
+    def sensor():
+        fields = {"site": randint(0, 1), "bay": choice([0, [dict(sample([("x", 1), ("y", 2)], 2))]])}
+        return dict(sample([*fields.items()], 2))
+
+    main = [{"t": datetime.datetime(2026, 3, 1, 0, id), "m": sensor(), "_id": id} for id in range(20)]
+    options = {"timeseries": {"timeField": "t", "metaField": "m"}}
+    data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": {"t": 1}}], "options": options}
+
+    def make(main):
+        filter = choice([{}, {"m": sensor()}, {"m": {"$gte": sensor()}}, {"m.bay": sensor()["bay"]}, {"m.site": 1}])
+        rest = choice([{"$group": {"_id": "$m", "n": {"$sum": 1}}}, {"$project": {"x": "$m"}}])
+        hint = choice([{}, {}, *({"hint": it} for it in ({"t": 1}, {"m": 1, "t": 1}, "needed", "$time"))])
+        return {"command": {"aggregate": "main", "pipeline": [{"$match": filter}, rest, {"$sort": {"_id": 1}}], "cursor": {}, **hint}}
+
+    return data, make
+
+
+FAMILIES = {family.__name__: family for family in (collations, places, text, wildcards, capped, time_series, sensors)}
