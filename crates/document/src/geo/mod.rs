@@ -1,6 +1,6 @@
 //! Places: GeoJSON on a sphere, and pairs of coordinates on a plane or a sphere.
 //!
-//! Invariant: filters and indexes both read a field through `places`, so an index has a cell for whatever a filter can match.
+//! Invariant: a field's `indexed_places` include its `places`, so an index has a cell for whatever a filter can match.
 
 mod cells;
 mod geojson;
@@ -41,11 +41,21 @@ impl Place {
     }
 }
 
-/// A field holds one location, or a list of them.
-pub(crate) fn places(field: Value<'_>) -> impl Iterator<Item = Value<'_>> {
-    let is_list = field.is_container() && !is_geojson(field) && field.item(0).number().is_none();
+/// Those that a filter or a distance goes by: the field is one location, or an array of them.
+fn places(field: Value<'_>) -> impl Iterator<Item = Value<'_>> {
+    let is_seen = field.is_array() || !is_list(field);
+    indexed_places(field).take_while(move |_| is_seen).filter(|place| place.is_container())
+}
+
+/// An index also files a subdocument's fields, as MongoDB's `2d` does.
+pub(crate) fn indexed_places(field: Value<'_>) -> impl Iterator<Item = Value<'_>> {
+    let is_list = is_list(field);
     let listed = is_list.then(|| field.elements().map(|element| element.value));
     listed.into_iter().flatten().chain((!is_list).then_some(field)).filter(|place| !place.is_nullish())
+}
+
+fn is_list(field: Value) -> bool {
+    field.is_container() && !is_geojson(field) && field.item(0).number().is_none()
 }
 
 fn is_geojson(value: Value) -> bool {

@@ -12,16 +12,13 @@ use s2rst::{
 };
 
 use super::{
-    path::{Ball, EDGE_WORK, EXACT_WORK, Edge, Path, Probe},
+    path::{Ball, EDGE_WORK, EXACT_WORK, Edge, Path, Probe, TOLERANCE},
     polygon::Polygon,
     sphere::{POINT_WORK, touches_point},
 };
 use crate::work;
 
 pub(super) struct Outline<'a>(pub &'a Polygon);
-
-/// In radians. About a centimetre on the Earth.
-const TOLERANCE: f64 = 2e-9;
 
 impl Outline<'_> {
     pub(super) fn meets_line(&self, line: &Path) -> bool {

@@ -10,6 +10,7 @@ use s2rst::{
     s2::{
         Cell, CellVertex, Point, Region,
         edge_crossings::{Crossing, crossing_sign},
+        edge_distances::distance_from_segment,
         polyline::Polyline,
     },
 };
@@ -53,6 +54,8 @@ pub(super) struct Probe {
 pub(super) const EDGE_WORK: usize = 60;
 /// Deciding with whole numbers of any length which way three points turn.
 pub(super) const EXACT_WORK: usize = 1500;
+/// Shapes that are so near each other touch. In radians: about a centimetre on the Earth.
+pub(super) const TOLERANCE: f64 = 2e-9;
 const RUN_EDGES: usize = 32;
 const RUN_WORK: usize = 6;
 const VERTEX_WORK: usize = 2;
@@ -123,6 +126,21 @@ impl Path {
 
     pub(super) fn meets(&self, edge: Edge) -> bool {
         self.crossings(&Probe::new(edge), 0).next().is_some()
+    }
+
+    /// Two lines that do not cross come nearest at a vertex.
+    pub(super) fn meets_line(&self, other: &Self) -> bool {
+        let reaches = |line: &Self, other: &Self| line.vertices.iter().any(|&vertex| other.passes(vertex));
+        self.edges().any(|edge| other.meets(edge)) || reaches(self, other) || reaches(other, self)
+    }
+
+    fn passes(&self, point: Point) -> bool {
+        let around = Ball::of([point, point]).grown(TOLERANCE);
+        let mut near = self.near(around).map(|place| self.edge(place)).filter(|&edge| Ball::of(edge).meets(around));
+        near.any(|[a, b]| {
+            work::charge(EDGE_WORK);
+            distance_from_segment(point, a, b).radians() <= TOLERANCE
+        })
     }
 
     pub(super) fn touches(&self, cell: &Cell) -> bool {

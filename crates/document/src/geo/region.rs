@@ -57,7 +57,7 @@ impl Region {
             (Self::Within(shapes), place) => place.on_sphere().is_ok_and(|it| shapes.contains(&it)),
             (Self::Intersecting(shapes), place) => place.on_sphere().is_ok_and(|it| shapes.intersects(&it)),
         };
-        places(field).filter(|place| place.is_container()).any(|place| Place::parse(place).is_ok_and(passes))
+        places(field).any(|place| Place::parse(place).is_ok_and(passes))
     }
 
     pub(crate) fn suits(&self, grid: Grid) -> bool {

@@ -60,7 +60,7 @@ impl Shapes {
         };
         one_way(other, self)
             || one_way(self, other)
-            || any_pair(&self.lines, &other.lines, |a, b| a.edges().any(|edge| b.meets(edge)))
+            || any_pair(&self.lines, &other.lines, Path::meets_line)
             || any_pair(&self.polygons, &other.polygons, |a, b| Outline(a).meets_polygon(b))
     }
 

@@ -11,7 +11,7 @@ use super::{DECISIVE, Kind, Tails, joined};
 use crate::{
     Candidate, Error, Filter, Result, Sort,
     filter::{Condition, Special, Test, each_reached},
-    geo::{Cells, Grid, Near, Place, Region, places},
+    geo::{Cells, Grid, Near, Place, Region, indexed_places},
     index::{Field, KeyRange, Order, bounds::Scan, range::after},
     metadata::Measure,
     value::{Value, ValueBuf, Writer},
@@ -106,7 +106,7 @@ impl GeoIndex {
         };
         let mut cells = Cells::new();
         each_reached(document, path, |field| {
-            for place in places(field).filter(|_| field.is_container() || self.grid == Grid::Sphere) {
+            for place in indexed_places(field).filter(|_| field.is_container() || self.grid == Grid::Sphere) {
                 cells.extend(Place::parse(place).and_then(|place| self.grid.cells_of(place)).map_err(explain)?);
             }
             Ok(())
