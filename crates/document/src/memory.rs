@@ -111,7 +111,7 @@ impl Resources {
         ensure!(
             self.leaves_room(bytes, if bytes <= SMALL_CURSOR_BYTES { SMALL_CURSOR_RATIO } else { LARGE_CURSOR_RATIO }),
             ExceededMemoryLimit,
-            "open cursors and queries have used up this client's share of memory: close some, or raise query_memory_mib"
+            "open cursors, transactions and queries have used up this client's share of memory: close some, or raise query_memory_mib"
         );
         let mut reservation = self.reserve();
         reservation.resize(bytes).map(|()| reservation)

@@ -12,7 +12,7 @@ pub(crate) struct Near {
     centre: Centre,
     pub min: f64,
     pub max: f64,
-    /// For the distances that are reported.
+    /// Only a router of format 30 leaves this to the groups.
     pub multiplier: f64,
     pub is_of_stage: bool,
     /// Why it cannot run, unless `bind` has found its index.
@@ -61,10 +61,7 @@ impl Near {
         let mut near = Self::new(key.str().unwrap_or_default(), point, stage.get("spherical").is_true(), false)?;
         let Self { min, max, multiplier, .. } = &mut near;
         for (name, setting) in [("minDistance", min), ("maxDistance", max), ("distanceMultiplier", multiplier)] {
-            if let Some(value) = stage.get(name).present() {
-                ensure!(value.number().is_some(), TypeMismatch, "{name} must be a number");
-                *setting = distance(name, value)?;
-            }
+            *setting = Self::number_in(stage, name)?.unwrap_or(*setting);
         }
         let unindexed = error!(IndexNotFound, "$geoNear requires a 2d or 2dsphere index, but none were found");
         Ok(Self {
@@ -72,6 +69,12 @@ impl Near {
             unindexed: if key.is_missing() { Some(unindexed) } else { near.unindexed },
             ..near
         })
+    }
+
+    pub(crate) fn number_in(stage: Value, name: &str) -> Result<Option<f64>> {
+        let Some(value) = stage.get(name).present() else { return Ok(None) };
+        ensure!(value.number().is_some(), TypeMismatch, "{name} must be a number");
+        distance(name, value).map(Some)
     }
 
     fn new(path: &str, point: Value, is_spherical: bool, is_in_metres: bool) -> Result<Self> {
@@ -119,7 +122,7 @@ impl Near {
     pub(crate) fn nearest(&self, document: Value) -> Result<Option<(f64, ValueBuf)>> {
         let mut nearest: Option<(f64, ValueBuf)> = None;
         each_reached(document, &self.path, |field| {
-            for place in places(field).filter(|place| place.is_container()) {
+            for place in places(field) {
                 let distance = Place::parse(place).ok().and_then(|it| self.distance(it));
                 if let Some(distance) = distance.filter(|it| nearest.as_ref().is_none_or(|(least, _)| it < least)) {
                     nearest = Some((distance, place.into()));

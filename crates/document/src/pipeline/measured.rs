@@ -5,6 +5,7 @@ use crate::{
     Filter, Projection, Result,
     expression::{Expression, after_dollars},
     filter::{Condition, Special, check_written, may_be_special},
+    geo::Near,
     metadata::{Measure, Rewriter, map_fields, names_metadata},
     path,
     projection::Dialect,
@@ -22,7 +23,7 @@ pub(super) fn rewrite(specs: &[Spec], kept: &[Measure], is_trial: bool) -> Resul
     }
     let (filter, outputs) = match specs.first().filter(|first| may_need_index(first)) {
         Some(&("$geoNear", operand)) => geo_near(operand, is_trial)?,
-        Some(&(_, filter)) => (filter.into(), None),
+        Some(&(_, filter)) => (filter.into(), Vec::new()),
         None if !kept.is_empty() && specs.iter().any(|(name, _)| *name == "$unionWith") => {
             return carry(&mut Rewriter::default(), specs, 0, kept).map(Some);
         }
@@ -68,12 +69,13 @@ pub(super) fn check_place(condition: &Condition, place: usize) -> Result<()> {
     Ok(())
 }
 
-/// Its filter, and the fields that it sets.
-fn geo_near(operand: Value, is_trial: bool) -> Result<(ValueBuf, Option<ValueBuf>)> {
-    const SETTINGS: [&str; 6] = ["near", "key", "spherical", "minDistance", "maxDistance", "distanceMultiplier"];
+/// Its filter, and the `$set`s that give its fields.
+fn geo_near(operand: Value, is_trial: bool) -> Result<(ValueBuf, Vec<ValueBuf>)> {
+    const SETTINGS: [&str; 5] = ["near", "key", "spherical", "minDistance", "maxDistance"];
     ensure!(operand.is_document(), 10065, "$geoNear must be an object");
     let settings = ValueBuf::document(operand.fields().filter(|(name, _)| SETTINGS.contains(name)));
     let settings = map_fields(settings.view(), |name, value| evaluated(name, value, is_trial))?;
+    let multiplier = Near::number_in(operand, "distanceMultiplier")?.map(ValueBuf::from);
     let (mut clauses, mut outputs) = (vec![("$geoNear", settings.view())], Vec::new());
     for (name, value) in operand.fields().filter(|(name, _)| !SETTINGS.contains(name)) {
         match name {
@@ -86,17 +88,34 @@ fn geo_near(operand: Value, is_trial: bool) -> Result<(ValueBuf, Option<ValueBuf
                 let path = value.str().ok_or_else(|| error!(TypeMismatch, "$geoNear's '{name}' must be a string"))?;
                 let measure = if name == "distanceField" { Measure::Distance } else { Measure::Place };
                 path::check(path)?;
-                outputs.push((path, ValueBuf::document([("$meta", ValueBuf::from(measure.name()).view())])));
+                let mut value = ValueBuf::document([("$meta", ValueBuf::from(measure.name()).view())]);
+                if let (Measure::Distance, Some(multiplier)) = (measure, &multiplier) {
+                    value = call("$multiply", [value.view(), multiplier.view()]);
+                }
+                outputs.extend(setting(path, value.view()));
             }
             "limit" | "num" => {
                 bail!(50858, "$geoNear no longer supports the '{name}' parameter. Use a $limit stage instead.")
             }
-            "uniqueDocs" => {}
+            "uniqueDocs" | "distanceMultiplier" => {}
             _ => bail!(BadValue, "Unknown argument to $geoNear: {name}"),
         }
     }
-    let set = ValueBuf::document(outputs.iter().map(|(path, measure)| (*path, measure.view())));
-    Ok((ValueBuf::document(clauses), (!outputs.is_empty()).then_some(set)))
+    Ok((ValueBuf::document(clauses), outputs))
+}
+
+/// The `$set`s that put one value at the path. A single one would pass through arrays, so those are replaced first.
+fn setting(path: &str, value: Value) -> Vec<ValueBuf> {
+    let replacing_array = |(dot, _)| {
+        let parent = ValueBuf::from(format!("${}", &path[..dot]));
+        let replaced = call("$cond", [call("$isArray", [parent.view()]).view(), Value::EMPTY_DOCUMENT, parent.view()]);
+        ValueBuf::document([(&path[..dot], replaced.view())])
+    };
+    path.match_indices('.').map(replacing_array).chain([ValueBuf::document([(path, value)])]).collect()
+}
+
+fn call<const N: usize>(operator: &str, arguments: [Value; N]) -> ValueBuf {
+    ValueBuf::document([(operator, ValueBuf::array(arguments).view())])
 }
 
 /// The point and the distances may be expressions, if those need no document.
