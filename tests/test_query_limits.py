@@ -3,12 +3,13 @@
 import contextlib
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import raw
-from bson import Regex
+from bson import Binary, Int64, Regex
 from harness import Cluster, eventually, fails, shard
 
 pytestmark = pytest.mark.waybill_only
@@ -227,3 +228,20 @@ def test_an_idle_cursors_compiled_patterns_count_towards_the_budget(small, start
         with fails(146):
             for _ in range(20):
                 next(cursors.enter_context(start(things)))
+
+
+def test_open_transactions_count_towards_their_clients_share():
+    def begin(label):
+        session = {"lsid": {"id": Binary.from_uuid(uuid.uuid4())}, "txnNumber": Int64(1), "autocommit": False}
+        reply = connection.command("limits", {"find": "open", "filter": {"label": label}, "startTransaction": True, **session})
+        return session, reply.get("code")
+
+    with Cluster.running(groups=1, settings={"query_memory_mib": 22}) as cluster, raw.Connection(cluster.ports[0]) as connection:
+        connection.command("limits", {"insert": "open", "documents": [{}]})
+        # Their filters would take twice the memory that there is.
+        large = [begin("x" * 200_000) for _ in range(200)]
+        assert {code for _, code in large} == {None}
+        assert next(filter(None, (begin("")[1] for _ in range(6000))), None) == 146
+        for session, _ in large:
+            assert connection.command("admin", {"commitTransaction": 1, **session})["ok"] == 1
+        assert begin("")[1] is None

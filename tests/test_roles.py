@@ -204,3 +204,16 @@ def test_a_backup_holds_roles(cluster, client, db, holder, tmp_path):
     with cluster.router(0, username=name, password=PASSWORD, authSource=db.name) as restored:
         assert restored[db.name].things.find_one() is None
         refuses(restored[db.name], {"find": "other"})
+
+
+@pytest.mark.parametrize("wider", ["read", {"role": "readAnyDatabase", "db": "admin"}])
+def test_work_outlasts_a_wider_role_that_it_does_not_need(db, holder, wider):
+    db.things.insert_many({} for _ in range(9))
+    own = holder(things="find")
+    db.command("grantRolesToUser", own.client.user_name, roles=[wider])
+    cursor = own.things.find(batch_size=2)
+    cursor.next()
+    with own.client.start_session() as session, session.start_transaction():
+        own.things.find_one(session=session)
+        db.command("revokeRolesFromUser", own.client.user_name, roles=[wider])
+        assert len(list(cursor)) + 1 == own.things.count_documents({}, session=session) == 9

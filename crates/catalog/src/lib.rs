@@ -34,7 +34,8 @@ mod time_series;
 mod view;
 
 pub use access::{
-    ADMIN_DATABASE, Action, CustomRole, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User, UserName,
+    ADMIN_DATABASE, Action, CustomRole, Inherited, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User,
+    UserName,
 };
 pub use balance::{Cut, Run, Shift};
 pub use binding::{Binding, natural_direction};

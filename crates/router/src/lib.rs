@@ -31,7 +31,7 @@ mod transaction;
 mod worker;
 mod write;
 
-pub use access::{Access, Account, Asker};
+pub use access::{Access, Account, Asker, UserRoom};
 pub use admin::{
     Admin, DeletionsPage, Extent, GroupPlan, GroupSize, GroupSurvey, LastBackup, Measured, MemberSurvey, Obedience,
     SnapshotListing, SnapshotPage, Validation,
@@ -49,7 +49,7 @@ pub use replays::{Inquiry, Replays, format_20_namings, format_20_session};
 pub use reshape::{Balancer, BalancerStatus, MoveProgress, Removal, RemovalState, Share};
 pub use router::Router;
 pub use routing::{Owner, Permit, Routing, Signature};
-pub use runtime::{DatabaseTurn, Effect, NodeId, Pacer, Reach, Runtime, TaskId, Tenant};
+pub use runtime::{Effect, NodeId, Pacer, Reach, Runtime, TaskId, Tenant};
 pub use stats::Stats;
 pub use transaction::{CursorId, Grounds, OpenTransaction, Right, Transactions};
 pub use waybill_catalog::{IndexChoice, Modification, OPERATOR, RangeChoice, View};

@@ -41,6 +41,7 @@ pub(crate) struct Call<'a> {
     pub(crate) streams: bool,
     /// The rights of its user that it has used.
     pub(crate) grounds: RefCell<Grounds>,
+    pub(crate) work_on_rights: Cell<usize>,
 }
 
 /// The value under the command's name: usually a collection. If the handler has no use for it, it must be 1, so that

@@ -22,7 +22,8 @@ use crate::call::{Call, Subject};
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
 use crate::finished::Outcome;
-use crate::frame::{Invalid, MESSAGE_BYTES_MAX, Message};
+use crate::frame::{Invalid, Message};
+use crate::long_reply::REPLY_BYTES_MAX;
 use crate::options::Options;
 use crate::outline::Outline;
 use crate::queries::ShapeKey;
@@ -35,8 +36,6 @@ const COMMAND_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (16 << 10);
 /// How long past its `maxTimeMS` a statement may take to abort its transaction.
 const OVERTIME_MAX: Duration = Duration::from_secs(1);
 
-/// It leaves room for the frame, and for the fields that end every reply.
-const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (64 << 10);
 const UNSUPPORTED_OP_QUERY_COMMAND: Code = Code(352);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,7 +140,7 @@ async fn run(
         None => return Err(arguments.missing("$db").into()),
     };
     let (subject, sequences) = (Subject::new(subject), message.sequences.iter().collect());
-    let (streams, grounds) = Default::default();
+    let (streams, grounds, work_on_rights) = Default::default();
     let mut call = Call {
         connection,
         message,
@@ -156,6 +155,7 @@ async fn run(
         may_stream: envelope.exhaust_allowed,
         streams,
         grounds,
+        work_on_rights,
     };
     if connection.enforces_access() {
         if let Some(account) = call.stale_account(command) {
@@ -300,6 +300,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             }
             let outcome = audited(Change::of(command, call), handler(call, &mut operation)).await;
             operation.await_claim().await.and(outcome)?;
+            operation.keep_transaction()?;
             call.bind_to_rights(&operation);
             call.connection.cursor.update(|continued| continued.or(operation.opened_cursor()));
             if let (Some(cursor), Some(pinned)) = (operation.opened_cursor(), &mut *call.connection.pinned.borrow_mut())

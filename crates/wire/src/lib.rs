@@ -20,6 +20,7 @@ mod frame;
 mod frontend;
 mod leaving;
 mod local;
+mod long_reply;
 mod missing;
 mod options;
 mod outline;

@@ -2,6 +2,7 @@
 
 mod action;
 mod custom_role;
+mod inheritance;
 mod principals;
 mod privilege;
 mod role;
@@ -9,6 +10,7 @@ mod user;
 
 pub use action::Action;
 pub use custom_role::CustomRole;
+pub use inheritance::Inherited;
 pub use principals::Principals;
 pub use privilege::{Privileges, Resource};
 pub use role::{ADMIN_DATABASE, Role, RoleName};

@@ -1,26 +1,30 @@
 //! Users and custom roles that were read at one time, and what they come to together.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use waybill_document::{Code, Error, Result, trusted};
+use waybill_document::{Code, Error, Result, WorkMeter, trusted};
 use waybill_protocol::Document;
 
-use super::{CustomRole, Privileges, Role, RoleName, User};
+use super::inheritance::RoleGraph;
+use super::{CustomRole, Inherited, Role, RoleName, User};
 
 #[derive(Debug, Default)]
 pub struct Principals {
     users: Vec<User>,
-    roles: BTreeMap<RoleName, Arc<CustomRole>>,
+    roles: RoleGraph,
     databases: BTreeSet<String>,
 }
+
+/// Of reading a user or a role.
+const BYTE_WORK: usize = 16;
 
 impl Principals {
     /// Grants of roles that are not among the documents are left out: read again until `databases` were all covered.
     pub fn from_documents(documents: &[Document]) -> Result<Self> {
-        let (roles, users): (Vec<_>, Vec<_>) =
+        WorkMeter::note(BYTE_WORK * documents.iter().map(Document::len).sum::<usize>());
+        let (stored_roles, users): (Vec<_>, Vec<_>) =
             documents.iter().map(|it| trusted(it)).partition(|it| it.get_str("role").is_ok());
-        let mut roles = roles.into_iter().map(CustomRole::from_document).collect::<Result<Vec<_>>>()?;
+        let mut roles = stored_roles.iter().copied().map(CustomRole::from_document).collect::<Result<Vec<_>>>()?;
         let mut users = users.into_iter().map(User::from_document).collect::<Result<Vec<_>>>()?;
         let ids: BTreeMap<_, _> = roles.iter().map(|role| (role.name.clone(), role.id)).collect();
         let mut databases = BTreeSet::new();
@@ -28,7 +32,7 @@ impl Principals {
             databases.extend(granted.iter().filter(|it| !it.is_built_in()).map(|it| it.name.database.clone()));
             granted.retain(|role| role.id().is_none_or(|id| ids.get(&role.name) == Some(&id)));
         }
-        let roles = roles.into_iter().map(|role| (role.name.clone(), Arc::new(role))).collect();
+        let roles = RoleGraph::new(roles.into_iter().zip(stored_roles.iter().map(|it| it.as_bytes())).collect());
         Ok(Self { users, roles, databases })
     }
 
@@ -37,19 +41,19 @@ impl Principals {
         &self.databases
     }
 
-    pub fn users(&self) -> Vec<User> {
-        self.users.iter().map(|user| User { custom_roles: self.reached_from(&user.roles), ..user.clone() }).collect()
+    pub fn users(&self) -> impl Iterator<Item = User> {
+        self.users.iter().map(|user| User { inherited: self.reached_from(&user.roles), ..user.clone() })
     }
 
     /// Each comes after those that it inherits from.
     pub fn custom_roles(&self) -> Vec<&CustomRole> {
-        let mut roles: Vec<_> = self.roles.values().map(Arc::as_ref).collect();
-        roles.sort_by_cached_key(|role| self.reached_from(&role.roles).len());
+        let mut roles: Vec<_> = self.roles.custom_roles().collect();
+        roles.sort_by_cached_key(|role| self.reached_from(&role.roles).custom.len());
         roles
     }
 
     pub fn custom_role(&self, name: &RoleName) -> Option<&CustomRole> {
-        self.roles.get(name).map(Arc::as_ref)
+        self.roles.custom_role(name)
     }
 
     /// Built in or not.
@@ -58,26 +62,7 @@ impl Principals {
         found.ok_or_else(|| Error::new(Code::RoleNotFound, format!("Could not find role: {name}")))
     }
 
-    /// The custom roles among these, and those that they inherit from. Two grants that race can make a cycle, which does no harm.
-    pub fn reached_from(&self, granted: &[Role]) -> Vec<Arc<CustomRole>> {
-        let (mut reached, mut waiting) = (BTreeMap::new(), Vec::from_iter(granted));
-        while let Some(granted) = waiting.pop() {
-            if let Some(role) = self.roles.get(&granted.name)
-                && reached.insert(&role.name, role.clone()).is_none()
-            {
-                waiting.extend(&role.roles);
-            }
-        }
-        reached.into_values().collect()
-    }
-
-    /// Every role that comes with `granted`, and all that they allow. `reached` is what `reached_from` gives.
-    pub fn inherited(granted: &[Role], reached: &[Arc<CustomRole>]) -> (Vec<Role>, Privileges) {
-        let roles = granted.iter().chain(reached.iter().flat_map(|role| &role.roles));
-        let roles: BTreeMap<_, _> = roles.map(|role| (&role.name, role.clone())).collect();
-        let mut privileges = Privileges::default();
-        roles.values().for_each(|role| privileges.grant(&role.built_in_privileges()));
-        reached.iter().for_each(|role| privileges.grant(&role.privileges));
-        (roles.into_values().collect(), privileges)
+    pub fn reached_from(&self, granted: &[Role]) -> Inherited {
+        self.roles.reached_from(granted)
     }
 }

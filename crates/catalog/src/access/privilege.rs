@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Result};
+use waybill_document::{Code, Error, Result, WorkMeter};
 
 use super::Action;
 use crate::check_namespace;
@@ -20,6 +20,9 @@ pub enum Resource {
         collection: String,
     },
 }
+
+const LOOKUP_WORK: usize = 400;
+const RESOURCE_WORK: usize = 20;
 
 impl Privileges {
     pub fn parse(given: &RawArray) -> Result<Self> {
@@ -60,12 +63,28 @@ impl Privileges {
         });
     }
 
-    pub fn resources(&self) -> impl Iterator<Item = &Resource> {
+    pub fn resources(&self) -> impl ExactSizeIterator<Item = &Resource> {
         self.0.keys()
     }
 
-    pub(super) fn allow(&self, action: Action, on: impl Fn(&Resource) -> bool) -> bool {
-        self.0.iter().any(|(resource, actions)| on(resource) && actions.contains(&action))
+    /// What it grants on just this resource.
+    pub(super) fn on(&self, resource: &Resource) -> Option<&BTreeSet<Action>> {
+        WorkMeter::note(LOOKUP_WORK);
+        self.0.get(resource)
+    }
+
+    /// What it grants on each resource that takes in any part of the database.
+    pub(super) fn within(&self, database: &str) -> impl Iterator<Item = &BTreeSet<Action>> {
+        let named = |name| {
+            WorkMeter::note(LOOKUP_WORK);
+            let is_named = move |it: &Resource| it.database().unwrap_or_default() == name;
+            self.0.range(Resource::whole(name)..).take_while(move |(resource, _)| is_named(resource))
+        };
+        names_for(database).flat_map(named).map(|(_, actions)| actions).inspect(|_| WorkMeter::note(RESOURCE_WORK))
+    }
+
+    pub(super) fn anywhere(&self) -> impl Iterator<Item = &BTreeSet<Action>> {
+        self.0.values().inspect(|_| WorkMeter::note(RESOURCE_WORK))
     }
 }
 
@@ -105,16 +124,17 @@ impl Resource {
         }
     }
 
-    /// Whether it takes in any part of the database.
-    pub(super) fn reaches(&self, asked: &str) -> bool {
-        matches!(self, Self::Data { database, .. } if database == asked || database.is_empty() && asked != "config")
+    /// Those that take in all of the collection. An empty name asks about all.
+    pub(super) fn covering(database: &str, collection: &str) -> impl Iterator<Item = Self> {
+        names_for(database).flat_map(move |database| {
+            [collection, ""].map(|collection| Self::Data { database: database.into(), collection: collection.into() })
+        })
     }
+}
 
-    /// An empty name asks about all.
-    pub(super) fn covers(&self, database: &str, asked: &str) -> bool {
-        self.reaches(database)
-            && matches!(self, Self::Data { collection, .. } if collection == asked || collection.is_empty())
-    }
+/// Those by which a resource may mean the database.
+fn names_for(database: &str) -> impl Iterator<Item = &str> {
+    [database].into_iter().chain((!matches!(database, "" | "config")).then_some(""))
 }
 
 fn bad_value(message: &str) -> Error {

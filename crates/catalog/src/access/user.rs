@@ -1,14 +1,14 @@
 //! The catalog's record of a user, in the shape of MongoDB's `system.users`.
 
+use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
 
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_document::{Code, Error, Result, field, trusted};
+use waybill_document::{Code, Error, Result, WorkMeter, field, trusted};
 use waybill_protocol::Document;
 use waybill_scram::{MECHANISM, Verifier, from_base64, to_base64};
 
-use super::{Action, CustomRole, Resource, Role, RoleName};
+use super::{Action, Inherited, Privileges, Resource, Role, RoleName};
 use crate::fields::{array_of, list, malformed, number, shared};
 use crate::packing::{packed, unpacked};
 
@@ -16,6 +16,7 @@ use crate::packing::{packed, unpacked};
 pub const OPERATOR: &str = "__operator";
 
 pub(super) const NAME_BYTES_MAX: usize = 512;
+const ROLE_WORK: usize = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
@@ -26,8 +27,8 @@ pub struct User {
     pub revision: u64,
     pub verifier: Verifier,
     pub roles: Vec<Role>,
-    /// Those among `roles`, and all that they inherit from. Only a user that `Principals` gives has them.
-    pub custom_roles: Vec<Arc<CustomRole>>,
+    /// What comes with `roles`. Only a user that `Principals` gives has it.
+    pub inherited: Inherited,
     pub custom_data: Option<Document>,
 }
 
@@ -69,49 +70,54 @@ impl User {
 
     /// An empty name asks about all databases but `config`, or all collections.
     pub fn may(&self, action: Action, database: &str, collection: &str) -> bool {
-        self.all_roles().any(|role| role.allows(action, database))
-            || self.has_privilege(action, |resource| resource.covers(database, collection))
+        self.built_in_roles().any(|role| role.allows(action, database))
+            || self.granted_on(database, collection).any(|actions| actions.contains(&action))
     }
 
     pub fn may_on_cluster(&self, action: Action) -> bool {
-        self.all_roles().any(|role| role.allows_on_cluster(action))
-            || self.has_privilege(action, |resource| *resource == Resource::Cluster)
+        self.built_in_roles().any(|role| role.allows_on_cluster(action))
+            || self.privileges().filter_map(|it| it.on(&Resource::Cluster)).any(|actions| actions.contains(&action))
     }
 
     /// On at least one of the database's collections.
     pub fn may_within(&self, action: Action, database: &str) -> bool {
-        self.may(action, database, "") || self.has_privilege(action, |resource| resource.reaches(database))
+        self.may(action, database, "")
+            || self.privileges().flat_map(|it| it.within(database)).any(|actions| actions.contains(&action))
     }
 
     pub fn may_somewhere(&self, action: Action) -> bool {
-        self.all_roles().any(|role| role.allows(action, &role.name.database)) || self.has_privilege(action, |_| true)
+        self.built_in_roles().any(|role| role.allows(action, &role.name.database))
+            || self.privileges().flat_map(Privileges::anywhere).any(|actions| actions.contains(&action))
     }
 
     /// Whether a role of the database, or a custom role's privilege, gives any right in it.
     pub fn has_part_in(&self, database: &str) -> bool {
-        self.all_roles().any(|role| role.is_built_in() && role.name.database == database)
-            || self.resources().any(|resource| resource.reaches(database))
+        self.built_in_roles().any(|role| role.name.database == database)
+            || self.privileges().any(|it| it.within(database).next().is_some())
     }
 
     /// Whether a custom role's privilege gives any right on the collection.
     pub fn has_privilege_on(&self, database: &str, collection: &str) -> bool {
-        self.resources().any(|resource| resource.covers(database, collection))
+        self.granted_on(database, collection).next().is_some()
     }
 
     pub fn has_role(&self, name: &RoleName) -> bool {
-        self.all_roles().any(|role| role.name == *name)
+        self.built_in_roles().any(|role| role.name == *name)
+            || self.inherited.custom.iter().any(|role| role.name == *name)
     }
 
-    fn all_roles(&self) -> impl Iterator<Item = &Role> {
-        self.roles.iter().chain(self.custom_roles.iter().flat_map(|role| &role.roles))
+    fn built_in_roles(&self) -> impl Iterator<Item = &Role> {
+        let all = self.roles.iter().chain(&self.inherited.built_in);
+        all.inspect(|_| WorkMeter::note(ROLE_WORK)).filter(|role| role.is_built_in())
     }
 
-    fn resources(&self) -> impl Iterator<Item = &Resource> {
-        self.custom_roles.iter().flat_map(|role| role.privileges.resources())
+    fn privileges(&self) -> impl Iterator<Item = &Privileges> {
+        self.inherited.custom.iter().map(|role| &role.privileges)
     }
 
-    fn has_privilege(&self, action: Action, on: impl Fn(&Resource) -> bool) -> bool {
-        self.custom_roles.iter().any(|role| role.privileges.allow(action, &on))
+    fn granted_on(&self, database: &str, collection: &str) -> impl Iterator<Item = &BTreeSet<Action>> {
+        let resources = (!self.inherited.custom.is_empty()).then(|| Resource::covering(database, collection));
+        resources.into_iter().flatten().flat_map(|resource| self.privileges().filter_map(move |it| it.on(&resource)))
     }
 
     /// All but the credentials, as `usersInfo` shows it.
@@ -182,7 +188,7 @@ impl User {
             revision: 0,
             verifier: Self::read_credentials(document.get_document("credentials")?)?,
             roles: list(document, "roles", Role::read)?,
-            custom_roles: Vec::new(),
+            inherited: Inherited::default(),
             custom_data: document.get_document("customData").ok().map(shared),
         })
     }

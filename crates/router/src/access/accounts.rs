@@ -3,6 +3,7 @@
 //! No command waits for the catalog to learn what its user may do. While the catalog cannot be reached, the last
 //! answer stands, so that its elections and outages stop nobody. `stale` limits that, if it is serving other routers.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +18,7 @@ use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
 use super::stale::Staleness;
-use super::{Access, Chore};
+use super::{Access, Chore, UserRoom};
 use crate::error::{Cause, Result};
 use crate::routing::Owner;
 use crate::runtime::{DatabaseQueues, lock};
@@ -117,36 +118,49 @@ impl Access {
         // Even if it knows nobody, since other routers go by whether this one could read.
         for known in known.chunks(REFRESHED_AT_ONCE).chain(known.is_empty().then_some(&[][..])) {
             let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
-            let databases_of =
-                |user: &User| Vec::from_iter(user.custom_roles.iter().map(|it| it.name.database.clone()));
+            let databases_of = |user: &User| {
+                let databases = BTreeSet::from_iter(user.inherited.custom.iter().map(|it| &it.name.database));
+                Vec::from_iter(databases.into_iter().cloned())
+            };
             let databases = known.iter().filter_map(|account| account.with_user(databases_of)).flatten().collect();
-            let read = accounts.reads.increment();
-            let found = self.read_principals(Some(rawdoc! { "_id": { "$in": keys } }), databases).await?.users();
-            let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
-            known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
+            let (read, mut pacer) = (accounts.reads.increment(), self.pacer());
+            let principals = self.read_principals(Some(rawdoc! { "_id": { "$in": keys } }), databases).await?;
+            let mut found = FxHashMap::default();
+            for user in principals.users() {
+                found.insert(user.name.clone(), user);
+                pacer.pause_if_due().await;
+            }
+            let changed = known.iter().filter(|it| self.update_account(it, read, found.remove(&it.name)));
+            self.end_work_without_grounds(changed.map(Arc::as_ref).collect());
         }
         accounts.staleness.clear(self.now().instant);
         Ok(())
     }
 
-    fn update_account(&self, account: &Account, read: u64, found: Option<User>) {
+    /// Whether the user may have lost a right.
+    fn update_account(&self, account: &Account, read: u64, found: Option<User>) -> bool {
         let mut current = lock(&account.user);
-        let Some(old) = current.1.as_ref().filter(|_| current.0 < read) else { return };
+        let Some(old) = current.1.as_ref().filter(|_| current.0 < read) else { return false };
         let new = found.filter(|new| new.id == old.id);
-        let may_have_lost_a_right = new.as_ref().is_none_or(|new| {
-            old.custom_roles != new.custom_roles
-                || old.roles != new.roles && old.roles.iter().any(|role| !new.roles.contains(role))
-        });
+        let may_have_lost_a_right =
+            new.as_ref().is_none_or(|new| old.inherited.differs_from(&new.inherited) || old.roles != new.roles);
         if new.is_none() {
             lock(&self.process().accounts.known).remove(&account.name);
         }
         *current = (read, new);
-        drop(current);
-        // Only what needed that right: the owner of any database can grant a role to anybody, and take it back.
-        if may_have_lost_a_right {
-            let is_ended = |session, grounds: &Grounds| account.owner.owns(session) && !grounds.hold_for(account);
-            self.end_work_where(LOST_A_RIGHT, is_ended);
+        may_have_lost_a_right
+    }
+
+    /// Only what needed a right that is gone: the owner of any database can grant a role to anybody, and take it back.
+    fn end_work_without_grounds(&self, mut changed: Vec<&Account>) {
+        if changed.is_empty() {
+            return;
         }
+        changed.sort_by_key(|account| account.owner.number());
+        self.end_work_where(LOST_A_RIGHT, |session: SessionId, grounds: &Grounds| {
+            let first = changed.partition_point(|account| account.owner.number() < session.tag());
+            changed[first..].iter().take_while(|it| it.owner.owns(session)).any(|account| !grounds.hold_for(account))
+        });
     }
 
     async fn create_first_user(&self) -> Result<(), Cause> {
@@ -158,7 +172,7 @@ impl Access {
             match &config.admin_password {
                 Some(password) => {
                     let admin = self.new_root(&UserName::new("admin", ADMIN_DATABASE), password)?;
-                    if self.insert_user(&admin).await? {
+                    if self.insert_user(&admin, UserRoom::Unlimited).await? {
                         tracing::info!("created the first user, admin");
                     }
                 }

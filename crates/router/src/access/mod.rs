@@ -14,6 +14,7 @@ mod users;
 pub use self::accounts::Account;
 use self::accounts::Accounts;
 pub use self::owner::Asker;
+pub use self::room::UserRoom;
 pub(crate) use self::users::without_vacancies;
 use crate::handle::{handle, own_state};
 use crate::reshape::Balancer;

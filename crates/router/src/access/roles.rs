@@ -6,8 +6,8 @@ use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_catalog::{CustomRole, Principals, Privileges, Role, RoleName};
 use waybill_document::Code;
 
-use super::Access;
 use super::users::{USERS, without_vacancies};
+use super::{Access, UserRoom};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
@@ -19,10 +19,10 @@ impl Operation {
         perform!(self, Access::of(&self.worker).read_principals(None, databases))
     }
 
-    pub async fn create_role(&mut self, role: CustomRole) -> Result<()> {
+    pub async fn create_role(&mut self, role: CustomRole, room: UserRoom) -> Result<()> {
         self.read_only = false;
         perform!(self, async {
-            let is_new = Access::of(&self.worker).insert_principal(role.name.key(), role.to_document()).await?;
+            let is_new = Access::of(&self.worker).insert_principal(role.name.key(), role.to_document(), room).await?;
             is_new
                 .then_some(())
                 .ok_or_else(|| Cause::new(ROLE_EXISTS, format!("Role \"{}\" already exists", role.name)))
@@ -30,16 +30,13 @@ impl Operation {
     }
 
     /// Stores a role that was read and then changed. False if someone else has changed it meanwhile.
-    pub async fn replace_role(&mut self, mut role: CustomRole) -> Result<bool> {
+    pub async fn replace_role(&mut self, before: &CustomRole, mut role: CustomRole, room: UserRoom) -> Result<bool> {
         self.read_only = false;
         perform!(self, async {
             let unchanged = rawdoc! { "_id": role.name.key(), "roleId": role.id, "revision": role.revision };
             role.revision += 1;
-            let is_replaced = self.worker.replace_in_catalog(USERS, unchanged, role.to_document()).await?;
-            if is_replaced {
-                Access::of(&self.worker).let_routers_learn().await?;
-            }
-            Ok(is_replaced)
+            let bytes_before = before.to_document().as_bytes().len();
+            Access::of(&self.worker).replace_principal(unchanged, bytes_before, role.to_document(), room).await
         })
     }
 

@@ -12,7 +12,6 @@ use waybill_protocol::Document;
 
 use super::Access;
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
 use crate::runtime::DatabaseTurn;
 
 /// As they are stored: about 8,000 ordinary users.
@@ -24,16 +23,27 @@ fn weight(key: &str, bytes: usize) -> usize {
     if RoleName::is_key(key) { bytes.max(ROLE_BYTES_MIN) } else { bytes }
 }
 
-impl Operation {
-    /// Fails unless the database has room for `bytes` under this user's or role's key. Keep the turn until that is stored.
-    pub async fn reserve_user_room(&mut self, key: String, bytes: usize) -> Result<DatabaseTurn> {
-        perform!(self, Access::of(&self.worker).reserve_user_room(key, bytes))
-    }
+/// Whether the limit binds whoever makes a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UserRoom {
+    Limited,
+    Unlimited,
 }
 
 impl Access {
-    async fn reserve_user_room(&self, key: String, bytes: usize) -> Result<DatabaseTurn, Cause> {
-        let (database, mut bytes) = (database_of(&key), weight(&key, bytes));
+    /// Fails unless the database has room for what is under this user's or role's key to go from one size to the other. One that
+    /// is over its limit can still revoke. Keep the turn until that is stored.
+    pub(super) async fn reserve_user_room(
+        &self,
+        room: UserRoom,
+        key: &str,
+        bytes_before: usize,
+        bytes: usize,
+    ) -> Result<Option<DatabaseTurn>, Cause> {
+        if room == UserRoom::Unlimited || bytes <= bytes_before {
+            return Ok(None);
+        }
+        let (database, mut bytes) = (database_of(key), weight(key, bytes));
         let turn = self.process().accounts.growing.turn(self, database).await;
         let count = async |user: Document| {
             let other = trusted(&user).get_str("_id")?;
@@ -47,6 +57,6 @@ impl Access {
             Err(Cause::new(Code::BadValue, message))
         };
         let keys = rawdoc! { "_id": { "$gte": format!("{database}."), "$lt": format!("{database}/") } };
-        self.walk_catalog(SystemCollection::Users, keys, count).await.map(|()| turn)
+        self.walk_catalog(SystemCollection::Users, keys, count).await.map(|()| Some(turn))
     }
 }

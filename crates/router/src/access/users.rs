@@ -10,8 +10,8 @@ use waybill_catalog::{RoleName, SystemCollection, User, UserName};
 use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
-use super::Access;
 use super::accounts::REFRESH_EVERY;
+use super::{Access, UserRoom};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
@@ -30,11 +30,11 @@ impl Operation {
         perform!(self, Access::of(&self.worker).read_user(name))
     }
 
-    pub async fn create_user(&mut self, user: User) -> Result<()> {
+    pub async fn create_user(&mut self, user: User, room: UserRoom) -> Result<()> {
         self.read_only = false;
         perform!(self, async {
             let exists = || Cause::new(USER_EXISTS, format!("User \"{}\" already exists", user.name));
-            Access::of(&self.worker).insert_user(&user).await?.then_some(()).ok_or_else(exists)
+            Access::of(&self.worker).insert_user(&user, room).await?.then_some(()).ok_or_else(exists)
         })
     }
 
@@ -42,6 +42,7 @@ impl Operation {
     pub async fn change_user(
         &mut self,
         name: &UserName,
+        room: UserRoom,
         change: impl Fn(&mut User) -> Result<(), Cause>,
     ) -> Result<()> {
         self.read_only = false;
@@ -50,10 +51,12 @@ impl Operation {
                 let mut user = Access::of(&self.worker).read_user(name).await?.ok_or_else(|| not_found(name))?;
                 let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
                 unchanged.append(cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
+                let bytes_before = user.to_document().as_bytes().len();
                 change(&mut user)?;
                 user.revision += 1;
-                if self.worker.replace_in_catalog(USERS, unchanged, user.to_document()).await? {
-                    return Access::of(&self.worker).let_routers_learn().await;
+                if Access::of(&self.worker).replace_principal(unchanged, bytes_before, user.to_document(), room).await?
+                {
+                    return Ok(());
                 }
             }
         })
@@ -84,7 +87,7 @@ impl Access {
     /// With no roles, and not yet stored.
     pub fn new_user(&self, name: UserName, verifier: Verifier) -> User {
         let id = *self.secret_bytes().first_chunk().expect("a key has 32 bytes");
-        User { name, id, revision: 1, verifier, roles: Vec::new(), custom_roles: Vec::new(), custom_data: None }
+        User { name, id, revision: 1, verifier, roles: Vec::new(), inherited: Default::default(), custom_data: None }
     }
 
     pub fn new_verifier(&self, password: &str) -> Result<Verifier, Cause> {
@@ -98,15 +101,26 @@ impl Access {
     }
 
     pub(crate) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
-        Ok(self.read_principals(Some(filter), BTreeSet::new()).await?.users())
+        let (mut users, mut pacer) = (Vec::new(), self.pacer());
+        for user in self.read_principals(Some(filter), BTreeSet::new()).await?.users() {
+            users.push(user);
+            pacer.pause_if_due().await;
+        }
+        Ok(users)
     }
 
-    pub(super) async fn insert_user(&self, user: &User) -> Result<bool, Cause> {
-        self.insert_principal(user.name.key(), user.to_document()).await
+    pub(super) async fn insert_user(&self, user: &User, room: UserRoom) -> Result<bool, Cause> {
+        self.insert_principal(user.name.key(), user.to_document(), room).await
     }
 
     /// Whether the key was free.
-    pub(super) async fn insert_principal(&self, key: String, document: RawDocumentBuf) -> Result<bool, Cause> {
+    pub(super) async fn insert_principal(
+        &self,
+        key: String,
+        document: RawDocumentBuf,
+        room: UserRoom,
+    ) -> Result<bool, Cause> {
+        let _turn = self.reserve_user_room(room, &key, 0, document.as_bytes().len()).await?;
         loop {
             match self.read_catalog(USERS, rawdoc! { "_id": key.as_str() }).await?.pop() {
                 Some(found) if trusted(&found).get_i64("vacancy").is_err() => return Ok(false),
@@ -123,8 +137,26 @@ impl Access {
         }
     }
 
+    /// False unless the stored user or role matches `unchanged`.
+    pub(super) async fn replace_principal(
+        &self,
+        unchanged: RawDocumentBuf,
+        bytes_before: usize,
+        document: RawDocumentBuf,
+        room: UserRoom,
+    ) -> Result<bool, Cause> {
+        let turn =
+            self.reserve_user_room(room, unchanged.get_str("_id")?, bytes_before, document.as_bytes().len()).await?;
+        let is_replaced = self.replace_in_catalog(USERS, unchanged, document).await?;
+        drop(turn);
+        if is_replaced {
+            self.let_routers_learn().await?;
+        }
+        Ok(is_replaced)
+    }
+
     /// Holds a change's reply until this router has it, and every router that is well has had time to fetch it.
-    pub(super) async fn let_routers_learn(&self) -> Result<(), Cause> {
+    async fn let_routers_learn(&self) -> Result<(), Cause> {
         self.refresh_accounts().await?;
         self.sleep(3 * REFRESH_EVERY).await;
         Ok(())

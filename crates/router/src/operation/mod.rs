@@ -387,8 +387,7 @@ impl Operation {
     }
 
     pub(crate) fn share(&self) -> Resources {
-        let (shares, all) = (&self.worker.process().shares, &self.worker.config().resources);
-        self.tenant.map_or_else(|| all.clone(), |tenant| shares.of(tenant, all))
+        self.worker.share_of(self.tenant)
     }
 
     pub(crate) fn borrower(&self) -> Option<&Borrower> {

@@ -52,7 +52,7 @@ use self::links::{Links, SendOrder};
 use self::pacer::Pace;
 pub use self::pacer::Pacer;
 pub(crate) use self::queues::DatabaseQueues;
-pub use self::queues::DatabaseTurn;
+pub(crate) use self::queues::DatabaseTurn;
 pub(crate) use self::sharded::Sharded;
 pub use self::tenant::Tenant;
 pub(crate) use self::timers::TimeLimit;

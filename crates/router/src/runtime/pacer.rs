@@ -48,7 +48,7 @@ impl Pacer {
         self.meter.read() >= SLICE_WORK
     }
 
-    pub(crate) async fn pause_if_due(&mut self) {
+    pub async fn pause_if_due(&mut self) {
         if self.is_due() {
             Box::pin(self.pause()).await;
         }

@@ -13,7 +13,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(10);
 pub(crate) struct DatabaseQueues(Arc<Mutex<BTreeSet<String>>>);
 
 /// It lasts until it is dropped.
-pub struct DatabaseTurn(DatabaseQueues, String);
+pub(crate) struct DatabaseTurn(DatabaseQueues, String);
 
 impl DatabaseQueues {
     pub(crate) async fn turn(&self, worker: &Runtime, database: &str) -> DatabaseTurn {

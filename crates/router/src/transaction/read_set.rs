@@ -67,6 +67,10 @@ impl ReadSet {
         (!self.is_fixed).then_some(&self.readings)
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.readings.iter().map(|reading| size_of::<Reading>() + bytes_of(&reading.query)).sum()
+    }
+
     pub(super) fn is_all_pinned(&self) -> bool {
         !self.has_unlisted && !self.readings.iter().any(|reading| matches!(reading.hold, Hold::Nothing))
     }
@@ -90,9 +94,8 @@ impl ReadSet {
         parts: impl IntoIterator<Item = (GroupId, Option<Limit>)>,
         hold: Hold,
     ) {
-        let bytes = |it: &Query| it.sort.iter().chain(&it.hint).chain([&it.filter]).map(Document::len).sum::<usize>();
-        let held: usize = self.readings.iter().map(|reading| bytes(&reading.query)).sum();
-        if !self.has_unlisted && self.readings.len() < READINGS_MAX && held + bytes(query) <= READINGS_BYTES_MAX {
+        let fits = self.readings.len() < READINGS_MAX && self.bytes() + bytes_of(query) <= READINGS_BYTES_MAX;
+        if !self.has_unlisted && fits {
             // A slice would keep the client's whole message.
             let copy = |part: &Document| Document::copy_from_slice(part);
             let Query { filter, sort, hint } = query;
@@ -168,6 +171,10 @@ impl Reading {
             matches!(self.hold, Hold::LockedPin(_)) && self.route.names_one_document(trusted(&self.query.filter));
         is_kept.then(|| self.parts[0].0)
     }
+}
+
+fn bytes_of(query: &Query) -> usize {
+    query.sort.iter().chain(&query.hint).chain([&query.filter]).map(Document::len).sum()
 }
 
 /// Whether the statement, if it matches, would have the same result at any later time for as long as it has its lock.

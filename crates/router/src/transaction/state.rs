@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
+use waybill_document::{Reservation, Resources};
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Term, Timestamp, TransactionId, WriteScope,
     Written, request,
@@ -17,6 +18,7 @@ use super::retry_limiter::Pass;
 use super::shut_out::Client;
 use super::{Chore, Transactions};
 use crate::commit::{Epoch, Hearing, RecoveryToken};
+use crate::error::Cause;
 use crate::runtime::Watch;
 
 pub(crate) struct Transaction {
@@ -64,7 +66,13 @@ pub(crate) struct Transaction {
     pub(crate) new_collections: Vec<CollectionId>,
     /// Kept only for the hold points.
     pub(crate) namespaces: Vec<String>,
+    memory: Option<Reservation>,
 }
+
+/// What one keeps beside its reads.
+const OWN_BYTES: usize = 2 << 10;
+/// Reads that take no more are kept even when memory is short.
+const SMALL_READS_BYTES: usize = 6 << 10;
 
 pub(crate) struct Participant {
     pub(crate) group: GroupId,
@@ -133,7 +141,22 @@ impl Transaction {
             cursors: Vec::new(),
             new_collections: Vec::new(),
             namespaces: Vec::new(),
+            memory: None,
         })
+    }
+
+    /// Counts what it keeps between statements in its client's share. Its reads only save it a rerun, so they go first.
+    pub(crate) fn count_memory(&mut self, share: impl FnOnce() -> Resources) -> Result<(), Cause> {
+        if self.memory.as_ref().is_some_and(|held| held.bytes() >= OWN_BYTES + self.read_set.bytes()) {
+            return Ok(());
+        }
+        let share = share();
+        self.memory = None;
+        if self.read_set.bytes() > SMALL_READS_BYTES && share.is_tight(self.read_set.bytes()) {
+            self.read_set.fix_snapshot();
+        }
+        self.memory = Some(share.reserve_idle(OWN_BYTES + self.read_set.bytes())?);
+        Ok(())
     }
 
     pub(crate) fn attempt(&self) -> Attempt {

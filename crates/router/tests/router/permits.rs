@@ -93,7 +93,10 @@ fn a_late_create_user_brings_no_user_back() {
     let ada = || UserName::new("ada", "shop");
     stays_undone(
         || Cluster::new(1),
-        async move |it, worker| it.create_user(worker.new_user(ada(), worker.new_verifier("secret")?)).await,
+        async move |it, worker| {
+            it.create_user(worker.new_user(ada(), worker.new_verifier("secret")?), waybill_router::UserRoom::Limited)
+                .await
+        },
         async move |it| it.drop_users(&[ada()]).await.map(drop),
         async move |it| Ok(it.list_users(None).await?.is_empty() && it.drop_users(&[ada()]).await? == 0),
     );

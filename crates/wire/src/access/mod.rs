@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
 use waybill_catalog::{Action, User, UserName};
-use waybill_document::{Code, Error, Result, trusted};
+use waybill_document::{Code, Error, Result, WORK_MAX, WorkMeter, trusted};
 use waybill_protocol::SessionId;
 use waybill_router::{Account, Operation, Owner, Tenant, WriteOp};
 use waybill_scram::Challenge;
@@ -95,8 +95,12 @@ impl Connection {
 impl Call<'_> {
     /// For a handler whose needs depend on what it finds. Always true without authentication.
     pub(crate) fn user_may(&self, allows: impl FnOnce(&Rights) -> bool) -> bool {
+        self.ask_rights(None, allows)
+    }
+
+    fn ask_rights(&self, budget: Option<(WorkMeter, usize)>, allows: impl FnOnce(&Rights) -> bool) -> bool {
         !self.connection.enforces_access()
-            || self.connection.ask_user(|user| allows(&Rights { user, used: &self.grounds }))
+            || self.connection.ask_user(|user| allows(&Rights { user, used: &self.grounds, budget }))
     }
 
     /// Only the router learns which collection is beneath a view.
@@ -104,7 +108,9 @@ impl Call<'_> {
         let login = self.connection.login.borrow();
         if let Some(account) = login.account.as_ref().filter(|_| self.connection.enforces_access()).cloned() {
             operation.may_read = Some(Box::new(move |namespace| {
-                let may_read = |user: &User| Rights { user, used: &Default::default() }.may_on(Action::Read, namespace);
+                let may_read = |user: &User| {
+                    Rights { user, used: &Default::default(), budget: None }.may_on(Action::Read, namespace)
+                };
                 account.with_user(may_read) == Some(true)
             }));
         }
@@ -120,7 +126,13 @@ impl Call<'_> {
     }
 
     pub(crate) fn require(&self, allows: impl FnOnce(&Rights) -> bool) -> Result<()> {
-        if self.user_may(allows) {
+        let (meter, left) = (WorkMeter::start(), WORK_MAX.saturating_sub(self.work_on_rights.get()));
+        let is_allowed = self.ask_rights(Some((WorkMeter::start(), left)), allows);
+        self.work_on_rights.update(|work| work + meter.read());
+        if meter.read() > left {
+            let message = "checking this command's rights takes too much work: name fewer collections in it";
+            return Err(Error::new(Code::ExceededMemoryLimit, message));
+        } else if is_allowed {
             return Ok(());
         }
         let (name, database) = (self.name, self.database);

@@ -5,21 +5,20 @@ use std::ops::Deref;
 
 use waybill_catalog::Action::{self, *};
 use waybill_catalog::{STAGING_DATABASE, STAGING_PROGRESS, User};
+use waybill_document::WorkMeter;
 use waybill_router::{Grounds, Right};
-
-use crate::commands::CONFIG_DATABASE;
 
 pub(crate) struct Rights<'a> {
     pub(super) user: &'a User,
     pub(super) used: &'a RefCell<Grounds>,
+    /// Nothing is allowed once the meter has passed that much work.
+    pub(super) budget: Option<(WorkMeter, usize)>,
 }
 
 impl Rights<'_> {
     /// On all of the database's collections.
     pub(crate) fn may(&self, action: Action, database: &str) -> bool {
-        // The wider right first: it is one for all databases, and none of their owners can take it away.
-        database != CONFIG_DATABASE && self.may_on_any_database(action)
-            || self.has(Right::OnData(action, database.to_owned(), String::new()))
+        self.has(Right::OnData(action, database.to_owned(), String::new()))
     }
 
     /// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
@@ -30,7 +29,7 @@ impl Rights<'_> {
         }
         let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
         let looks = matches!(action, Read | Watch | ListIndexes | CollStats | IndexStats);
-        (self.may(action, database) || self.has(Right::OnData(action, database.to_owned(), collection.to_owned())))
+        self.has(Right::OnData(action, database.to_owned(), collection.to_owned()))
             && (!is_reserved || self.may_on_cluster(if looks { Backup } else { Restore }))
     }
 
@@ -54,9 +53,10 @@ impl Rights<'_> {
     }
 
     fn has(&self, right: Right) -> bool {
-        let is_held = right.is_held_by(self.user);
+        let is_held =
+            self.budget.as_ref().is_none_or(|(meter, work)| meter.read() <= *work) && right.is_held_by(self.user);
         if is_held {
-            self.used.borrow_mut().add(right);
+            self.used.borrow_mut().add(right, self.user);
         }
         is_held
     }

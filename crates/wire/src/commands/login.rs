@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, rawdoc};
-use waybill_catalog::{Principals, UserName};
+use waybill_catalog::{Inherited, UserName};
 use waybill_document::{Code, Error};
 use waybill_router::Result;
 use waybill_scram::{MECHANISM, Opening, to_base64};
@@ -78,17 +78,17 @@ pub(super) async fn logout(call: &mut Call<'_>) -> Result<()> {
 }
 
 pub(super) async fn connection_status(call: &mut Call<'_>) -> Result<()> {
-    let (mut users, mut inherited) = (RawArrayBuf::new(), Default::default());
+    let (mut users, mut granted, mut inherited) = (RawArrayBuf::new(), Vec::new(), Inherited::default());
     if let Some(account) = &call.connection.login.borrow().account {
         account.with_user(|user| {
             users.push(rawdoc! { "user": user.name.user.as_str(), "db": user.name.database.as_str() });
-            inherited = Principals::inherited(&user.roles, &user.custom_roles);
+            (granted, inherited) = (user.roles.clone(), user.inherited.clone());
         });
     }
-    let (roles, privileges) = inherited;
+    let roles = inherited.roles(&granted);
     let mut info = rawdoc! { "authenticatedUsers": users, "authenticatedUserRoles": super::roles::listed(&roles) };
     if call.arguments.loose_flag("showPrivileges")? {
-        info.append(bson::cstr!("authenticatedUserPrivileges"), privileges.to_array());
+        info.append(bson::cstr!("authenticatedUserPrivileges"), inherited.privileges(&granted).to_array());
     }
     call.reply.fields(&rawdoc! { "authInfo": info });
     Ok(())

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use bson::{RawArray, RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_catalog::{ADMIN_DATABASE, Action, CustomRole, Principals, Privileges, Role, RoleName};
 use waybill_document::{Code, Error};
-use waybill_router::{DatabaseTurn, Operation, Result};
+use waybill_router::{Operation, Result};
 
-use super::users::{one_or_many, reserve_room};
+use super::users::{one_or_many, room};
 use crate::arguments::LooseBool;
 use crate::call::{Call, check_database};
-use crate::writer::Writer;
+use crate::long_reply::LongReply;
 
 pub(super) async fn create_role(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = subject(call)?;
@@ -22,8 +22,8 @@ pub(super) async fn create_role(call: &mut Call<'_>, operation: &mut Operation) 
     super::users::refuse_restrictions(call)?;
     call.finish_arguments()?;
     let role = call.worker().new_role(name, privileges, find_roles(operation, &inherited).await?.0);
-    let _room = admit(call, operation, &role).await?;
-    operation.create_role(role).await
+    role.check()?;
+    operation.create_role(role, room(call)).await
 }
 
 pub(super) async fn update_role(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -110,25 +110,28 @@ pub(super) async fn roles_info(call: &mut Call<'_>, operation: &mut Operation) -
         let known = operation.list_roles(databases_of(&names)).await?;
         (names, known)
     };
-    let roles = names.iter().filter_map(|name| known.role(name).ok());
-    let roles: Vec<_> = roles.map(|role| describe(&role, &known, shows_privileges)).collect();
-    call.reply.array("roles", roles.iter().map(|role| role.as_bytes()), Writer::document);
+    let mut found = LongReply::new(call);
+    for role in names.iter().filter_map(|name| known.role(name).ok()) {
+        found.push(Some(describe(&role, &known, shows_privileges))).await?;
+    }
+    found.write(call.reply, "roles");
     Ok(())
 }
 
 fn describe(role: &Role, known: &Principals, shows_privileges: bool) -> RawDocumentBuf {
     let custom = known.custom_role(&role.name);
     let direct = custom.map_or(&[][..], |custom| &custom.roles);
-    let (inherited, mut all_privileges) = Principals::inherited(direct, &known.reached_from(direct));
+    let inherited = known.reached_from(direct);
     let mut document = role.to_document();
     document.append(cstr!("isBuiltin"), role.is_built_in());
     document.append(cstr!("roles"), listed(direct));
-    document.append(cstr!("inheritedRoles"), listed(&inherited));
+    document.append(cstr!("inheritedRoles"), listed(&inherited.roles(direct)));
     if custom.is_some() {
         document.append(cstr!("_id"), format!("{}.{}", role.name.database, role.name.role));
     }
     if shows_privileges {
         let own = custom.map_or_else(|| role.built_in_privileges(), |custom| custom.privileges.clone());
+        let mut all_privileges = inherited.privileges(direct);
         all_privileges.grant(&own);
         document.append(cstr!("privileges"), own.to_array());
         document.append(cstr!("inheritedPrivileges"), all_privileges.to_array());
@@ -149,22 +152,14 @@ async fn change_role(
 ) -> Result<()> {
     loop {
         let known = operation.list_roles([name.database.clone()].into()).await?;
-        let mut role = known.custom_role(name).ok_or_else(|| not_found(name))?.clone();
-        let bytes_before = role.to_document().as_bytes().len();
+        let before = known.custom_role(name).ok_or_else(|| not_found(name))?;
+        let mut role = before.clone();
         change(&mut role);
         role.check()?;
-        // A database that is over its quota can still revoke.
-        let has_grown = role.to_document().as_bytes().len() > bytes_before;
-        let _room = if has_grown { admit(call, operation, &role).await? } else { None };
-        if operation.replace_role(role).await? {
+        if operation.replace_role(before, role, room(call)).await? {
             return Ok(());
         }
     }
-}
-
-async fn admit(call: &Call<'_>, operation: &mut Operation, role: &CustomRole) -> Result<Option<DatabaseTurn>> {
-    role.check()?;
-    reserve_room(call, operation, role.name.key(), role.to_document().as_bytes().len()).await
 }
 
 /// The roles, each once, and what they were found among.
@@ -177,7 +172,7 @@ pub(super) async fn find_roles(operation: &mut Operation, names: &[RoleName]) ->
 /// As `find_roles`, for the role `name` to inherit from.
 async fn find_inherited(operation: &mut Operation, name: &RoleName, names: &[RoleName]) -> Result<Vec<Role>> {
     let (roles, known) = find_roles(operation, names).await?;
-    if known.reached_from(&roles).iter().any(|role| role.name == *name) {
+    if known.reached_from(&roles).custom.iter().any(|role| role.name == *name) {
         return Err(Error::new(Code::InvalidRoleModification, format!("{name} would inherit from itself")).into());
     }
     Ok(roles)

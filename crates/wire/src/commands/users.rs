@@ -4,17 +4,16 @@
 //! database. Setting a password takes over all the user's roles.
 
 use bson::{RawBsonRef, RawDocument, cstr};
-use waybill_catalog::{Action, Principals, User, UserName};
+use waybill_catalog::{Action, User, UserName};
 use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::Document;
-use waybill_router::{DatabaseTurn, Operation, Result};
+use waybill_router::{Operation, Result, UserRoom};
 use waybill_scram::{MECHANISM, Verifier};
 
-use super::collections::matching;
 use super::roles::{find_roles, granting_or_revoking, listed, needs_some, require_control, role_names};
 use crate::arguments::LooseBool;
 use crate::call::{Call, check_database};
-use crate::writer::Writer;
+use crate::long_reply::LongReply;
 
 pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = subject(call)?;
@@ -25,21 +24,16 @@ pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let (roles, _) = find_roles(operation, &roles).await?;
     let user = User { roles, custom_data, ..call.worker().new_user(name, verifier) };
-    let _room = reserve_room(call, operation, user.name.key(), user.to_document().as_bytes().len()).await?;
-    operation.create_user(user).await
+    operation.create_user(user, room(call)).await
 }
 
 /// There is no limit for one who could become `root`, as a restore can.
-pub(super) async fn reserve_room(
-    call: &Call<'_>,
-    operation: &mut Operation,
-    key: String,
-    bytes: usize,
-) -> Result<Option<DatabaseTurn>> {
+pub(super) fn room(call: &Call) -> UserRoom {
     if call.user_may(|user| user.may_on_any_database(Action::GrantRole)) {
-        return Ok(None);
+        UserRoom::Unlimited
+    } else {
+        UserRoom::Limited
     }
-    operation.reserve_user_room(key, bytes).await.map(Some)
 }
 
 pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -67,10 +61,6 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
         Some(names) => Some(find_roles(operation, &names).await?.0),
         None => None,
     };
-    let _room = match &custom_data {
-        Some(data) => reserve_room(call, operation, name.key(), data.len()).await?,
-        None => None,
-    };
     let takes_over = verifier.is_some() && !changes_own(call, Action::ChangeOwnPassword);
     let change = |user: &mut User| {
         for (applies, action) in [(roles.is_some(), Action::RevokeRole), (takes_over, Action::GrantRole)] {
@@ -84,7 +74,7 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
         }
         Ok(())
     };
-    operation.change_user(&name, change).await
+    operation.change_user(&name, room(call), change).await
 }
 
 /// `grantRolesToUser` and `revokeRolesFromUser`, which need no right to the user's own database.
@@ -100,7 +90,7 @@ pub(super) async fn change_roles(call: &mut Call<'_>, operation: &mut Operation)
         }
         check_count(user.roles.len())
     };
-    operation.change_user(&name, change).await
+    operation.change_user(&name, room(call), change).await
 }
 
 pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -128,7 +118,20 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
     let subject = call.subject.get();
     call.finish_arguments()?;
 
-    let mut users = Vec::new();
+    let mut found = LongReply::new(call);
+    let mut offer = async |mut user: User| {
+        user.custom_data.take_if(|_| !shows_custom_data);
+        let mut document = user.describe();
+        if shows_credentials {
+            document.append(cstr!("credentials"), user.credentials());
+        }
+        if shows_inherited {
+            document.append(cstr!("inheritedRoles"), listed(&user.inherited.roles(&user.roles)));
+            document.append(cstr!("inheritedPrivileges"), user.inherited.privileges(&user.roles).to_array());
+        }
+        found.push(filter.matches(&document)?.then_some(document)).await
+    };
+    let (mut users, mut names) = (Vec::new(), Vec::new());
     match subject {
         RawBsonRef::Document(all) if all.get_bool("forAllDBs").unwrap_or(false) => {
             call.require(|user| user.may_on_any_database(Action::ViewUser))?;
@@ -138,28 +141,20 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
             call.require(|user| user.may(Action::ViewUser, call.database))?;
             users = operation.list_users(Some(call.database)).await?;
         }
-        _ => {
-            for (user, database) in one_or_many(call, call.subject.get(), "user")? {
-                let name = UserName::new(user, database);
-                call.require(|user| user.may(Action::ViewUser, database) || user.name == name && !shows_credentials)?;
-                users.extend(operation.find_user(&name).await?);
-            }
+        _ => names = one_or_many(call, subject, "user")?,
+    }
+    for user in users {
+        offer(user).await?;
+    }
+    // One at a time, since each comes with its own copy of its roles.
+    for (user, database) in names {
+        let name = UserName::new(user, database);
+        call.require(|user| user.may(Action::ViewUser, database) || user.name == name && !shows_credentials)?;
+        if let Some(user) = operation.find_user(&name).await? {
+            offer(user).await?;
         }
     }
-    let described = users.into_iter().map(|mut user| {
-        user.custom_data.take_if(|_| !shows_custom_data);
-        let mut document = user.describe();
-        if shows_credentials {
-            document.append(cstr!("credentials"), user.credentials());
-        }
-        if shows_inherited {
-            let (roles, privileges) = Principals::inherited(&user.roles, &user.custom_roles);
-            document.append(cstr!("inheritedRoles"), listed(&roles));
-            document.append(cstr!("inheritedPrivileges"), privileges.to_array());
-        }
-        document
-    });
-    call.reply.array("users", matching(described, &filter)?.iter().map(|user| &user[..]), Writer::document);
+    found.write(call.reply, "users");
     Ok(())
 }
 
