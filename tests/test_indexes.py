@@ -189,3 +189,12 @@ def test_a_stage_of_statistics_takes_no_second_key(db):
     for name in ("$indexStats", "$collStats"):
         with fails(40323):
             db.things.aggregate([{name: {}, "$match": {"name": "x"}}])
+
+
+def test_a_commit_quorum_must_fit_the_group(db):
+    db.things.insert_one({})
+    for collection in (db.things, db.absent):
+        with fails(278):
+            collection.create_index("a", commitQuorum=4)
+    assert (db.list_collection_names(), list(db.things.index_information())) == (["things"], ["_id_"])
+    assert db.things.create_index("a", commitQuorum=1) == "a_1"

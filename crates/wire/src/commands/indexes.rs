@@ -9,22 +9,12 @@ use super::reads::listing_cursor_option;
 use crate::call::Call;
 use crate::reply;
 
-const MEMBERS: u64 = waybill_protocol::Membership::SIZE_MAX as u64;
+const MEMBERS_MIN: u64 = waybill_protocol::Membership::FOUNDERS as u64;
 
 pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let mut specs: Vec<Document> = call.arguments.required("indexes")?;
-    // An index is built through its group's log, so every member has it as it has any write.
-    match call.arguments.optional("commitQuorum")? {
-        None | Some(RawBsonRef::String("majority" | "votingMembers")) => {}
-        Some(RawBsonRef::String(tag)) => {
-            return Err(
-                Error::new(Code::UnknownReplWriteConcern, format!("No commit quorum named '{tag}' found")).into()
-            );
-        }
-        Some(count) if call.arguments.convert::<u64>("commitQuorum", count)? <= MEMBERS => {}
-        Some(_) => return Err(Error::new(Code(278), format!("a group has at most {MEMBERS} members")).into()),
-    }
+    let quorum = commit_quorum(call)?;
     // Restoring tools send this, since old versions of MongoDB stored whatever options they were given.
     if call.arguments.loose_flag("ignoreUnknownIndexOptions")? {
         for spec in &mut specs {
@@ -36,12 +26,38 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
     }
     call.require_for_indexes(&namespace, &specs)?;
+    if let Some(quorum) = quorum.filter(|&count| count > MEMBERS_MIN) {
+        check_quorum(operation, &namespace, quorum).await?;
+    }
     let created = operation.create_indexes(&namespace, specs).await?;
     call.reply.count("numIndexesBefore", created.indexes_before as u64);
     call.reply.count("numIndexesAfter", created.indexes_after as u64);
     call.reply.boolean("createdCollectionAutomatically", created.created_collection);
     if created.indexes_before == created.indexes_after {
         call.reply.string("note", "all indexes already exist");
+    }
+    Ok(())
+}
+
+/// Only a number can be unsatisfiable. An index is built through its group's log, so every member has it as it has any write.
+fn commit_quorum(call: &mut Call) -> Result<Option<u64>, Error> {
+    match call.arguments.optional("commitQuorum")? {
+        None | Some(RawBsonRef::String("majority" | "votingMembers")) => Ok(None),
+        Some(RawBsonRef::String(tag)) => {
+            Err(Error::new(Code::UnknownReplWriteConcern, format!("No commit quorum named '{tag}' found")))
+        }
+        Some(count) => call.arguments.convert("commitQuorum", count).map(Some),
+    }
+}
+
+/// A collection that does not exist yet may be put in any group.
+async fn check_quorum(operation: &mut Operation, namespace: &str, quorum: u64) -> Result<()> {
+    let collection = operation.describe_collection(namespace).await?;
+    for group in operation.list_groups().await? {
+        let (name, members) = (&group.name, group.addresses.len() as u64);
+        if members < quorum && collection.as_ref().is_none_or(|it| it.ranges.iter().any(|range| range.group == *name)) {
+            return Err(Error::new(Code(278), format!("group {name} has only {members} members")).into());
+        }
     }
     Ok(())
 }
