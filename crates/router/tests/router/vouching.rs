@@ -229,3 +229,35 @@ fn a_donor_takes_no_write_before_the_catalog_has_heard_from_every_group() {
     cluster.pass(5000);
     assert!(!is_acknowledged || ids(&mut cluster, 1, rawdoc! { "site": 0 }) == [0, 7]);
 }
+
+#[test]
+fn a_catalog_that_forgot_a_removal_still_moves_ranges() {
+    let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site().stocked();
+    move_site(&mut cluster, 2, "g1");
+    forgetting(&mut cluster, CATALOG, |cluster| crate::claims::remove_group(cluster, 2));
+    move_site(&mut cluster, 0, "g1");
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
+}
+
+#[test]
+fn an_unfinished_sharding_does_not_make_a_group_wait_for_another() {
+    const OTHER: &str = "yard.other";
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.begin().await?.write(OTHER, vec![insert(rawdoc! { "_id": 0 })], true).await).unwrap();
+    // It leaves a receipt, which the sharding must pass on.
+    cluster.run(0, async |it| it.retryable(id(1)).write(insert(rawdoc! { "_id": 0 })).await).unwrap();
+    let delete = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+    cluster.run(0, async |it| it.write(delete).await).unwrap();
+    cluster.add_group(1);
+    cluster.lose_primary(G1);
+    let key = bytes(rawdoc! { "_id": "hashed" });
+    let sharding = cluster.start(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await);
+    forgetting(&mut cluster, G0, |_| {});
+    assert_eq!(
+        cluster.run(1, async |it| it.begin().await?.count(OTHER, query(rawdoc! { "_id": 0 }), 0, None).await).unwrap(),
+        1
+    );
+    assert!(!sharding.is_done());
+    cluster.elect(G1);
+    cluster.finish(sharding).unwrap();
+}

@@ -180,7 +180,7 @@ fn install_definition(
         // A document that was committed after its sweep would be shown.
         txns.await_whole_commits(env, id, Timestamp::MAX)?;
     }
-    if departed.iter().any(|sweep| sweep.keys.contains(&sweep.keys.start)) {
+    if departed.iter().any(|sweep| sweep.keys.contains(&sweep.keys.start)) && !is_empty(log, txns, store, id)? {
         // The recipient may have forgotten the move too, and then these documents are nowhere else.
         match store.set_copy_aside() {
             Err(StoreError::Full) => return Err(Wait::Until(env.now().instant + PAUSE_MAX).into()),

@@ -16,8 +16,8 @@ use crate::error::Cause;
 impl Ddl {
     pub(super) async fn reconcile_catalog(&self) -> Result<(), Cause> {
         let mut versions = BTreeMap::new();
-        for group in self.load_groups().await? {
-            versions.insert(group.id, self.versions_in(group.id).await?);
+        for group in self.groups_that_remain().await? {
+            versions.insert(group, self.versions_in(group).await?);
         }
         let (groups, mut outcome) = (Vec::from_iter(versions.keys().copied()), Ok(()));
         for listed in self.read_entries_at(None, rawdoc! { "stage": { "$nin": ["dropping", "dropped"] } }).await? {
@@ -32,14 +32,15 @@ impl Ddl {
         outcome
     }
 
+    /// The catalog may have forgotten a removal that this router knows of. Such a group had given everything away.
+    async fn groups_that_remain(&self) -> Result<Vec<GroupId>, Cause> {
+        let listed = self.load_groups().await?;
+        Ok(listed.iter().map(|group| group.id).filter(|&group| !self.directory().is_removed(group)).collect())
+    }
+
     async fn catch_up(&self, listed: &CollectionEntry, groups: &[GroupId]) -> Result<(), Cause> {
         loop {
-            let found = self.load_route(&listed.namespace).await?;
-            let route = match found.filter(|route| route.entry().id == listed.id && route.entry().is_served()) {
-                None => self.load_same(listed).await?,
-                served => served,
-            };
-            match route {
+            match self.load_served(listed).await? {
                 Some(route) if self.adopt_from(groups, route.entry()).await? => {}
                 _ => return Ok(()),
             }
@@ -57,7 +58,7 @@ impl Ddl {
         let Some(route) = self.load_route(namespace).await?.filter(|route| route.entry().is_served()) else {
             return Ok(false);
         };
-        let mut groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
+        let mut groups = self.groups_that_remain().await?;
         groups.retain(|&group| !self.is_troubled(group) || route.entry().involves(group) && !self.is_usurped(group));
         self.adopt_from(&groups, route.entry()).await
     }

@@ -44,7 +44,7 @@ impl Ddl {
             match entries.get(&id).map(|entry| (entry, &entry.stage)) {
                 Some((_, Stage::Provisional | Stage::Dropped)) => {}
                 None | Some((_, Stage::Dropping)) => self.withdraw(group, held).await?,
-                Some((listed, _)) => match self.load_same(listed).await? {
+                Some((listed, _)) => match self.load_served(listed).await? {
                     Some(route) => self.bring_up_to_date(group, route.entry()).await?,
                     None => self.withdraw(group, held).await?,
                 },
@@ -67,7 +67,12 @@ impl Ddl {
         if held.dropped || held.version > entry.version {
             return Ok(());
         }
-        self.reopen_builds(group, entry).await
+        self.reopen_builds(group, entry).await?;
+        match &entry.stage {
+            // It may have chosen already, and must do so again before a write could sway it.
+            Stage::Relocating(it) if it.donor == group => self.call(group, entry.offer(it), None).await.map(drop),
+            _ => Ok(()),
+        }
     }
 
     /// The group builds again each index that it had forgotten, and may now fail to. That ends as any failed build does.

@@ -9,12 +9,12 @@ mod catalog;
 mod group;
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::Counters;
+use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::trusted;
 use waybill_protocol::{Collection, CollectionId, GroupId, Install, Term, Timestamp};
 
@@ -98,6 +98,15 @@ impl Ddl {
                 let filter = rawdoc! { "_id": id.as_str(), "term": noted.term.0.cast_signed() };
                 self.replace_in_catalog(Counters, filter, note).await?;
             }
+        }
+    }
+
+    /// As `load_same`, but it leaves a sharding unfinished, since that may need a group that is down.
+    async fn load_served(&self, listed: &CollectionEntry) -> Result<Option<Arc<Route>>, Cause> {
+        let found = self.load_route(&listed.namespace).await?;
+        match found.filter(|route| route.entry().id == listed.id && route.entry().is_served()) {
+            None => self.load_same(listed).await,
+            served => Ok(served),
         }
     }
 
