@@ -193,8 +193,9 @@ def test_a_stage_of_statistics_takes_no_second_key(db):
 
 def test_a_commit_quorum_must_fit_the_group(db):
     db.things.insert_one({})
+    indexes = [{"key": {"a": 1}, "name": "a"}]
     for collection in (db.things, db.absent):
         with fails(278):
-            collection.create_index("a", commitQuorum=4)
+            db.command("createIndexes", collection.name, indexes=indexes, commitQuorum=4)
     assert (db.list_collection_names(), list(db.things.index_information())) == (["things"], ["_id_"])
-    assert db.things.create_index("a", commitQuorum=1) == "a_1"
+    assert db.command("createIndexes", "things", indexes=indexes, commitQuorum=1)["numIndexesAfter"] == 2
