@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::field;
 
+use super::survey::SCRATCH;
 use crate::client::{Batch, Client, InsertMode};
 use crate::definition::Definition;
 
@@ -44,7 +45,9 @@ impl Mirrors {
         for number in 0..threads.into() {
             let (jobs, sides) = (jobs.clone(), sides.map(Deployment::clone));
             std::thread::spawn(move || -> Result<()> {
-                let (source, target) = (Client::new(&sides[0], number)?, Client::new(&sides[1], number)?);
+                let (source, mut target) = (Client::new(&sides[0], number)?, Client::new(&sides[1], number)?);
+                // So the next run makes void whatever this thread leaves on its way.
+                target.join_changes(SCRATCH)?;
                 let mut mirror = Mirror { source, target, allows_twins };
                 loop {
                     let (job, outcome) = jobs.lock().recv()?;
