@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bson::rawdoc;
 
 use super::load::{copy, drop_unlisted_indexes, shard};
-use crate::client::{Client, code_of};
+use crate::client::{Client, code_of, may_pass};
 use crate::definition::{Definition, NAMESPACE_EXISTS};
 
 /// The server is too old for `$out` to write a time series, or that is sharded.
@@ -50,6 +50,10 @@ fn overwrite(client: &mut Client, new: &Definition, wanted: &Definition) -> Resu
     };
     match client.change(&new.database, &command) {
         Err(error) if code_of(&error).is_some_and(|code| OUT_UNSUPPORTED.contains(&code)) => return Ok(false),
+        // It may yet run, and would take a missing stand-in for an empty one.
+        Err(error) if may_pass(code_of(&error)) => {
+            return Err(error.context(HalfReplaced { stand_in: new.name.clone() }));
+        }
         outcome => outcome?,
     }
     drop_unlisted_indexes(client, wanted)?;
