@@ -19,14 +19,17 @@ pub(super) struct Patrol {
     /// Those of the segment before it that have yet to be looked for.
     chunks: Vec<Chunk>,
     base: u64,
+    /// The last segment of this round. Later ones wait for the next, since they may come faster than it looks.
+    end: Option<u64>,
 }
 
 impl Patrol {
     /// Fails with `Spoiled` if it finds that something from this base to the segment `last` has gone.
     pub(super) fn take_turn(&mut self, archive: &Archive, base: u64, last: u64) -> Result<()> {
         if base != self.base {
-            *self = Self { next_segment: base, chunks: Vec::new(), base };
+            *self = Self { next_segment: base, chunks: Vec::new(), base, end: None };
         }
+        let last = last.min(*self.end.get_or_insert(last));
         archive.check_has_base(base)?;
         let (began, mut looks) = (Instant::now(), 0);
         while looks < LOOKS_MAX && began.elapsed() < TURN_MAX && !self.has_passed(last) {
@@ -36,9 +39,8 @@ impl Patrol {
             }
             looks += 1;
         }
-        // By the next turn there will be another segment, so only now can a round be seen to have ended.
         if self.has_passed(last) {
-            self.next_segment = base;
+            (self.next_segment, self.end) = (base, None);
         }
         Ok(())
     }
