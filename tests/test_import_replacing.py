@@ -74,6 +74,19 @@ def test_a_view_and_its_collection_change_places_or_stay(own, client, tmp_path):
     assert state(client) == dumped
 
 
+def test_a_view_serves_until_it_is_redefined(own, client, tmp_path):
+    shop, seen = client.shop, set()
+    shop.invoices.insert_one({"_id": 1})
+    for view in ("same", "changed"):
+        shop.command("create", view, viewOn="invoices")
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    dumped = state(client)
+    shop.command("collMod", "changed", viewOn="invoices", pipeline=[{"$limit": 5}])
+    with relay(own, lambda *_: seen.update(shop[view].count_documents({}) for view in ("same", "changed"))) as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    assert (seen, state(client)) == ({1}, dumped)
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 def test_zones_are_kept_by_a_user_who_may_not_see_them(own, client, monday, is_late):
     def add_zone():

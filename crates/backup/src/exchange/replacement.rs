@@ -1,16 +1,17 @@
 //! How `import --drop` replaces a collection: it loads a *stand-in* beside it, and renames that.
 //!
 //! A view cannot be renamed, and whether it can be made depends on the other views. So all that concerns views comes
-//! first, in steps that can be undone.
+//! first, in steps that can be undone. A view is dropped only if it cannot be redefined in place, since it then reads as empty.
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use bson::oid::ObjectId;
 use bson::rawdoc;
+use waybill_document::field;
 
 use super::load::Loaded;
 use super::time_series;
-use crate::client::Client;
+use crate::client::{Client, code_of, may_pass};
 use crate::definition::Definition;
 use crate::hex;
 
@@ -57,10 +58,10 @@ impl Replacement {
                 done.with_context(|| format!("cannot import {}", swap.real.namespace()))
             })
         };
-        if let Err(error) = each(client, Swap::vacate).and_then(|()| each(client, Swap::make_view)) {
+        let steps = [Swap::redefine, Swap::vacate, Swap::make_view];
+        if let Err(error) = steps.into_iter().try_for_each(|step| each(client, step)) {
             client.stop_at_losses(false);
-            let undone =
-                each(client, |it, client| it.real.drop_if_view(client)).and_then(|()| each(client, Swap::undo));
+            let undone = each(client, Swap::drop_new_view).and_then(|()| each(client, Swap::undo));
             return Err(error.context(undone.map_or(SOME_REPLACED, |()| NONE_REPLACED)));
         }
         each(client, Swap::finish).context(SOME_REPLACED)
@@ -82,8 +83,32 @@ impl Replacement {
 }
 
 impl Swap {
+    /// A refusal leaves it to the next steps: the user may lack the right, or it may not yet suit the other views.
+    fn redefine(&self, client: &mut Client) -> Result<()> {
+        let (new, mut command) = (&self.new.options, rawdoc! {"collMod": self.real.name.as_str()});
+        let differs_only_in_query = |old: &Definition| {
+            old.is_view() && old.options != *new && field(&old.options, "collation") == field(new, "collation")
+        };
+        if !self.new.is_view() || !self.old.as_ref().is_some_and(differs_only_in_query) {
+            return Ok(());
+        }
+        new.iter()
+            .flatten()
+            .filter(|(name, _)| name.as_str() != "collation")
+            .for_each(|(name, it)| command.append(name, it));
+        match client.change(&self.real.database, &command) {
+            Err(error) if !may_pass(code_of(&error)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn has_view(&self, client: &mut Client, view: &Definition) -> Result<bool> {
+        Ok(view.is_view() && self.real.look_up(client)?.is_some_and(|found| found.options == view.options))
+    }
+
     fn vacate(&self, client: &mut Client) -> Result<()> {
         match &self.old {
+            _ if self.has_view(client, &self.new)? => Ok(()),
             Some(old) if old.is_view() => old.drop(client),
             Some(old) if self.real.is_view() => old.rename(client, &aside(old), false),
             _ => Ok(()),
@@ -91,11 +116,19 @@ impl Swap {
     }
 
     fn make_view(&self, client: &mut Client) -> Result<()> {
-        if self.real.is_view() { self.real.create(client) } else { Ok(()) }
+        if self.real.is_view() && !self.has_view(client, &self.new)? { self.real.create(client) } else { Ok(()) }
+    }
+
+    fn drop_new_view(&self, client: &mut Client) -> Result<()> {
+        match &self.old {
+            Some(old) if self.has_view(client, old)? => Ok(()),
+            _ => self.real.drop_if_view(client),
+        }
     }
 
     fn undo(&self, client: &mut Client) -> Result<()> {
         match &self.old {
+            Some(old) if self.has_view(client, old)? => Ok(()),
             Some(old) if old.is_view() => old.create(client),
             _ => put_back(client, &self.real),
         }
