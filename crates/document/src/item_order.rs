@@ -1,7 +1,5 @@
 //! How `$push` and `$sortArray` order the items of an array. Unlike a `Sort`, it takes arrays within items whole.
 
-use std::cmp::Ordering;
-
 use crate::{Result, path, value::Value};
 
 /// Paths within the items, or none for the whole item, each with whether it descends.
@@ -27,12 +25,20 @@ impl ItemOrder {
         order.fields().map(field).collect::<Result<_>>().map(Self)
     }
 
-    pub(crate) fn compare(&self, a: Value, b: Value) -> Ordering {
-        let mut orders = self.0.iter().map(|(path, descends)| {
-            let order = part(a, path.as_deref()).compare(part(b, path.as_deref()));
-            if *descends { order.reverse() } else { order }
-        });
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    /// Stable. It goes a path at a time, so that each item is searched once for each, and not at every comparison.
+    pub(crate) fn sort(&self, items: &mut [Value]) {
+        let mut tied = vec![items];
+        for (place, (path, descends)) in self.0.iter().enumerate() {
+            for mut items in std::mem::take(&mut tied) {
+                let mut keyed: Vec<_> = items.iter().map(|&item| (part(item, path.as_deref()), item)).collect();
+                keyed.sort_by(|(a, _), (b, _)| if *descends { b.compare(*a) } else { a.compare(*b) });
+                items.iter_mut().zip(&keyed).for_each(|(item, (_, sorted))| *item = *sorted);
+                if place + 1 < self.0.len() {
+                    let runs = keyed.chunk_by(|(a, _), (b, _)| a.compare(*b).is_eq());
+                    tied.extend(runs.filter_map(|run| items.split_off_mut(..run.len())).filter(|run| run.len() > 1));
+                }
+            }
+        }
     }
 }
 

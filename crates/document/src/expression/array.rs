@@ -105,7 +105,7 @@ fn parse_sort(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
 fn sort(call: &Call) -> Result<ValueBuf> {
     let (array, order) = (or_null!(call.array(0, 2942504)?), ItemOrder::parse(call.get(1)?.view())?);
     let mut items: Vec<_> = array.view().items().collect();
-    items.sort_by(|a, b| order.compare(*a, *b));
+    order.sort(&mut items);
     Ok(ValueBuf::array(items))
 }
 

@@ -64,7 +64,7 @@ impl Push {
         let position = self.position.map_or(items.len(), |position| from_either_end(position, items.len()));
         items.splice(position..position, new);
         if let Some(order) = &self.sort {
-            items.sort_by(|a, b| order.compare(*a, *b));
+            order.sort(&mut items);
         }
         let kept = match self.slice {
             Some(slice @ ..0) => &items[from_either_end(slice, items.len())..],
