@@ -1,5 +1,6 @@
 """One request, however large or faulty, costs its own client an error and nobody else anything."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -100,6 +101,13 @@ def test_no_command_makes_keys_without_a_budget(db):
     ]:
         with fails(146):
             request()
+
+
+def test_a_long_array_is_sorted_by_its_fields_within_the_budget(db):
+    items = [{"x": n * 7919 % 1000, "y": n * 104_729 % 300_000} for n in range(300_000)]
+    db.lists.insert_one({"items": items})
+    db.lists.update_one({}, {"$push": {"items": {"$each": [], "$sort": {"x": 1, "y": -1}}}})
+    assert db.lists.find_one()["items"] == sorted(items, key=lambda item: (item["x"], -item["y"]))
 
 
 FAULT = {"$_testFault": "$fault"}
@@ -206,6 +214,31 @@ def test_a_scan_whose_every_part_is_fatal_stops_only_one_member(lone, preference
     logs = [*lone.directory.glob("*.log"), *lone.directory.glob("logs/*.log")]
     assert sum("this work" in log.read_text(errors="replace") for log in logs) == 1
     assert len(dead(lone)) == (fault != "spin")
+
+
+@pytest.mark.parametrize("lone", [{}, {"workers_from_percent": 0, "worker_threads": 2}], indirect=True)
+def test_a_primary_that_is_getting_on_with_long_work_keeps_the_lead_and_its_transactions(lone):
+    things = lone.db.things
+    things.insert_one({"_id": 1, "fault": "toil"})
+    with lone.db.client.start_session() as session, session.start_transaction():
+        things.insert_one({"_id": 2}, session=session)
+        things.update_one({"_id": 1, "$expr": FAULT}, {"$set": {"a": 1}})
+    assert list(things.find().sort("_id")) == [{"_id": 1, "fault": "toil", "a": 1}, {"_id": 2}]
+
+
+@pytest.mark.parametrize("lone", [{"election_timeout_ms": 3000, "worker_threads": 0}], indirect=True)
+def test_a_request_that_its_primary_got_over_is_carried_through_a_later_election(lone):
+    things, primary = lone.db.things, lone.primary("g0")
+    things.insert_one({"_id": 1, "fault": "toil", "n": 0})
+    backups = [member["pid"] for member in members(lone) if member["name"] != primary]
+    primary_pid = lone.process(primary)["pid"]
+    with ThreadPoolExecutor(1) as pool, launcher.paused(backups):
+        update = pool.submit(things.update_one, {"_id": 1, "$expr": FAULT}, {"$inc": {"n": 1}})
+        try:
+            logged(lone, "has done no harm")
+        finally:
+            launcher.send([primary_pid], signal.SIGKILL)
+    assert update.result().modified_count == things.find_one()["n"] == 1
 
 
 def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_through(lone):

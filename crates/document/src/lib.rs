@@ -69,4 +69,4 @@ pub use validate::{
 pub use validator::Validator;
 pub use value::{compare, field, first_field, nested_documents, show};
 pub use variables::{Variables, is_timed, timeless_clauses};
-pub use work::{WORK_MAX, WorkMeter, bounded};
+pub use work::{Odometer, WORK_MAX, WorkMeter, bounded};

@@ -16,6 +16,10 @@
 use std::{
     cell::Cell,
     panic::{self, AssertUnwindSafe},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use crate::{Error, Result, faults};
@@ -36,6 +40,29 @@ thread_local! {
     static LEFT: Cell<isize> = const { Cell::new(UNLIMITED) };
     /// The thread's total when nothing is left.
     static END: Cell<isize> = const { Cell::new(UNLIMITED) };
+    static ODOMETER: Odometer = Odometer::default();
+}
+
+/// About four milliseconds of work.
+const ODOMETER_STEP_BITS: u32 = 22;
+
+/// Shows other threads that one is doing counted work, which will therefore end.
+#[derive(Clone, Debug, Default)]
+pub struct Odometer(Arc<AtomicU64>);
+
+impl Odometer {
+    pub fn of_this_thread() -> Self {
+        ODOMETER.with(Self::clone)
+    }
+
+    pub fn read(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    #[cold]
+    fn advance() {
+        _ = ODOMETER.try_with(|odometer| odometer.0.fetch_add(1, Relaxed));
+    }
 }
 
 fn done() -> usize {
@@ -99,7 +126,10 @@ pub(crate) fn charge_copy(bytes: usize) {
 #[inline]
 pub(crate) fn try_charge(work: usize) -> bool {
     LEFT.with(|left| {
-        left.set(left.get() - work.cast_signed());
+        let before = left.replace(left.get() - work.cast_signed());
+        if (before ^ left.get()) >> ODOMETER_STEP_BITS != 0 {
+            Odometer::advance();
+        }
         left.get() >= 0
     })
 }

@@ -48,6 +48,8 @@ use crate::tunnels::Tunnels;
 
 /// Two of a router's pings.
 const CATALOG_NEWS_LIFETIME: Duration = Duration::from_millis(500);
+/// Several heartbeats. A node that has not been flushed for this long has not been listening either.
+const LONG_TURN: Duration = Duration::from_millis(500);
 /// A backup's page waits for the disk, and must still come before its router gives up.
 const SLICES_PER_BACKUP_PAGE: u32 = 2;
 
@@ -75,6 +77,7 @@ pub struct Node<S, F: LogFiles, M> {
     catalog_serves_until: Instant,
     /// As of the last flush.
     date: Timestamp,
+    flushed_at: Instant,
     /// What follows the `Leadership` that was polled last, and what is being relayed.
     postscripts: VecDeque<(LinkId, NodeMessage)>,
 }
@@ -144,6 +147,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             catalog_serves_until: now.instant,
             to_tell: BTreeSet::new(),
             date: now.wall,
+            flushed_at: now.instant,
             postscripts: VecDeque::new(),
         })
     }
@@ -246,6 +250,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// process dies it spares the group the election timeout.
     pub fn handle_peer_lost(&mut self, now: Now, member: MemberId) {
         self.replica.handle_peer_lost(now.instant, member);
+    }
+
+    /// That member's process says that its thread is held up.
+    pub fn handle_peer_busy(&mut self, member: MemberId) {
+        self.replica.handle_peer_busy(member);
     }
 
     /// The links that have bytes yet to send, each with the member that it leads to unless that is a router. A primary
@@ -359,6 +368,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Runs due timers, applies what is majority-committed, and turns all input so far into effects. After an error
     /// the driver must drop the node, with any effects that it has not polled.
     pub fn flush(&mut self, now: Now) -> Result<(), Fatal> {
+        let turn = now.instant - std::mem::replace(&mut self.flushed_at, now.instant);
+        if let Some(primary) = self.primary.as_mut().filter(|_| turn >= LONG_TURN) {
+            primary.shard.excuse_routers_silence(now.instant, turn);
+        }
         for link in self.tunnels.close_silent(now.instant) {
             self.handle_link_closed(now, link);
         }
@@ -502,6 +515,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Only such a node's word on the required format counts. Nothing that another sends is stored.
     pub fn is_from_own_group(&self, message: &PeerMessage) -> bool {
         self.replica.is_from_own_group(message)
+    }
+
+    /// Whether a driver may repeat this sign of life, should the next turn be long.
+    pub fn stands_by(&self, sent: &PeerMessage) -> bool {
+        self.replica.stands_by(sent)
     }
 
     pub fn store(&self) -> &S {

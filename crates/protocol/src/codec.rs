@@ -62,7 +62,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("our types always serialize, and writing to memory cannot fail");
+    encode_to(value, bytes);
+}
+
+/// `memory` must take all that it is given. Each field of bytes comes to it in one write.
+pub fn encode_to(value: &impl Serialize, memory: &mut impl std::io::Write) {
+    postcard::to_io(value, memory).expect("our types always serialize, and writing to memory cannot fail");
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

@@ -43,7 +43,7 @@ pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimRes
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{
     DecodeError, FORMAT_VERSION, LARGE_MESSAGE_BYTES, MESSAGE_BYTES_MAX, STORED_FORMATS, check_size, decode, encode,
-    encode_into, encoded_size, unknown_format,
+    encode_into, encode_to, encoded_size, unknown_format,
 };
 pub use collection::{
     Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, RESTORING_OPTION,

@@ -161,6 +161,11 @@ pub enum NodeMessage {
         id: RequestId,
         page: crate::BackupPage,
     },
+    /// Withdraws a `Suspect`: the work has ended, and the primary was never silent for long enough to be replaced.
+    Acquitted {
+        id: RequestId,
+        term: Term,
+    },
 }
 
 /// Which group a node is a member of. Its name and its address do not say: both can be used again.

@@ -22,6 +22,8 @@ impl VersionGate {
     pub const PINNED_KEYS: Self = Self(31);
     /// `validate` asks for an index as it is stored. Before, it counts one by an ordinary hint, which must then be obeyed.
     pub const VALIDATION_ASKS_FOR_STORED: Self = Self(31);
+    /// A node withdraws its suspicion of a request.
+    pub const ACQUITTALS: Self = Self(31);
     /// An upsert may carry the document that it is to insert.
     pub const SUPPLIED_UPSERTS: Self = Self(31);
     /// An index may be made unique where it stands, by way of a trial.

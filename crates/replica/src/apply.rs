@@ -12,6 +12,7 @@ use waybill_protocol::{Instant, LogIndex};
 use waybill_storage::{Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, membership_in};
 
 use crate::Replica;
+use crate::sync::allowance_for;
 
 #[derive(Default)]
 pub(crate) struct Applier {
@@ -41,6 +42,7 @@ struct Applying {
     frees_space: bool,
     /// Counted in ticks, so that a pause of the whole process is not blamed on the store.
     waited: Duration,
+    allowance: Duration,
 }
 
 impl Applier {
@@ -55,6 +57,11 @@ impl Applier {
     /// For the write that the store has in hand.
     pub(crate) fn waited(&self) -> Duration {
         self.applying.map_or(Duration::ZERO, |applying| applying.waited)
+    }
+
+    /// The time that the size of that write accounts for.
+    pub(crate) fn allowance(&self) -> Duration {
+        self.applying.map_or(Duration::ZERO, |applying| applying.allowance)
     }
 
     pub(crate) fn tick(&mut self, period: Duration) {
@@ -131,7 +138,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
             let changes_membership = entries.iter().any(|entry| membership_in(entry).is_some());
             let frees_space = self.is_disk_full() && entries.iter().any(|entry| deletes_a_range(entry));
-            self.applier.applying = Some(Applying { through, changes_membership, frees_space, waited: Duration::ZERO });
+            let allowance = entries.iter().map(|entry| allowance_for(entry)).sum();
+            self.applier.applying =
+                Some(Applying { through, changes_membership, frees_space, waited: Duration::ZERO, allowance });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
                 self.applier.cleared = (self.now, self.log().appended_bytes());

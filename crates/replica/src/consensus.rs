@@ -97,6 +97,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.count_rollback(LogIndex(first.index));
         }
         for entry in entries {
+            self.syncer.note_entry(&entry.data);
             self.log_mut().append(LogPosition { term: Term(entry.term), index: LogIndex(entry.index) }, entry.data);
         }
         let vote = Some(MemberId(self.raft.vote)).filter(|vote| vote.0 != raft::INVALID_ID);

@@ -53,6 +53,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// Its process is running, so only the election timeout may replace it.
+    pub fn handle_peer_busy(&mut self, member: MemberId) {
+        if self.raft.leader_id == member.0 {
+            self.silence.dismiss_complaints();
+        }
+    }
+
     pub(crate) fn heed_complaints(&mut self) {
         if self.silence.poll_verdict(self.now, MemberId(self.raft.leader_id)) {
             tracing::info!("the primary is silent, and routers are waiting for it");

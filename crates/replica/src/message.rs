@@ -51,6 +51,26 @@ impl PeerMessage {
         }
     }
 
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Heartbeat(_))
+    }
+
+    /// A heartbeat, or the reply to one.
+    pub fn is_sign_of_life(&self) -> bool {
+        matches!(self.body, Body::Heartbeat(_) | Body::HeartbeatReply { .. })
+    }
+
+    /// What a driver does well to send without copying.
+    pub fn large_fields(&self) -> Vec<&Bytes> {
+        let mut fields = match &self.body {
+            Body::Append(append) => append.entries.iter().map(|(_, entry)| entry).collect(),
+            Body::Relay { message, .. } => vec![message],
+            _ => Vec::new(),
+        };
+        fields.retain(|field| field.len() >= waybill_protocol::LARGE_MESSAGE_BYTES);
+        fields
+    }
+
     /// A probe that claims no disk generation, from a member that is in doubt of its own.
     pub(crate) fn is_from_doubter(&self) -> bool {
         matches!(self.body, Body::Probe { .. }) && self.disk_generation.number == 0

@@ -20,7 +20,7 @@ use crate::Replica;
 use crate::consensus::raft_message;
 use crate::given_up::Parting;
 use crate::known_commit::KnownCommit;
-use crate::message::{Append, Body, Health, Heartbeat};
+use crate::message::{Append, Body, Health, Heartbeat, PeerMessage};
 use crate::progress::Start;
 
 /// What only an elected member knows.
@@ -419,6 +419,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.step(Message { commit: commit.0, ..raft_message(MessageType::MsgHeartbeat, from, term) });
         if term == self.term() {
             self.heard_from_primary();
+        }
+    }
+
+    /// Whether this member still has the role in which it sent that sign of life.
+    pub fn stands_by(&self, sent: &PeerMessage) -> bool {
+        match sent.body {
+            Body::Heartbeat(Heartbeat { term, .. }) => term == self.term() && self.leading.is_some(),
+            Body::HeartbeatReply { term, .. } => term == self.term() && self.raft.leader_id == sent.to.0,
+            _ => false,
         }
     }
 

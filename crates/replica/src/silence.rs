@@ -69,6 +69,10 @@ impl Silence {
         self.complaints = Some(Complaints { first: current.map_or(now, |complaints| complaints.first), latest: now });
     }
 
+    pub(crate) fn dismiss_complaints(&mut self) {
+        self.complaints = None;
+    }
+
     /// When to give up on `primary`, unless it speaks first.
     pub(crate) fn verdict_due(&self, primary: MemberId) -> Option<Instant> {
         let Complaints { first, latest } = self.complaints?;

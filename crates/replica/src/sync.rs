@@ -14,6 +14,9 @@ use crate::Replica;
 pub(crate) struct Syncer {
     /// Kept until it is done, since it is run again if the disk is full.
     job: Option<(LogJob, Instant)>,
+    /// The time that its large entries are allowed, and that of those which wait for the next job.
+    allowance: Duration,
+    next_allowance: Duration,
     unpolled: bool,
     /// The job has met a full disk.
     full: bool,
@@ -51,7 +54,24 @@ const DRAIN_WHEN_SLOW: u32 = 32;
 /// Longer than a sound disk takes.
 const LATE_SYNC: Duration = Duration::from_millis(10);
 
+/// Small writes are gathered into entries of little over half this, so they excuse no disk however many they are.
+const LARGE_ENTRY_MIB: usize = 2;
+/// A sound disk that is shared with others may take this long.
+const WRITING_PER_MIB: Duration = Duration::from_millis(50);
+/// A disk that hangs in a large entry still costs its primary the lead within the ten seconds that are promised.
+const ALLOWANCE_MAX: Duration = Duration::from_secs(3);
+
+/// How long the log or the store may take over an entry, before that says anything about the disk.
+pub(crate) fn allowance_for(entry: &[u8]) -> Duration {
+    let mib = entry.len() >> 20;
+    if mib < LARGE_ENTRY_MIB { Duration::ZERO } else { ALLOWANCE_MAX.min(WRITING_PER_MIB * mib as u32) }
+}
+
 impl Syncer {
+    pub(crate) fn note_entry(&mut self, entry: &[u8]) {
+        self.next_allowance = ALLOWANCE_MAX.min(self.next_allowance + allowance_for(entry));
+    }
+
     pub(crate) fn is_slow(&self) -> bool {
         self.is_slow
     }
@@ -70,6 +90,7 @@ impl Syncer {
         if took >= SLOW_SYNC_COUNTS_MAX && !self.is_slow {
             tracing::warn!(took_ms = took.as_millis() as u64, "a sync of the log stalled");
         }
+        let took = took.saturating_sub(self.allowance);
         self.was_last_slow = took.saturating_sub(excuse) >= SLOW_SYNC;
         if self.was_last_slow {
             self.slow_for = (self.slow_for + took.min(SLOW_SYNC_COUNTS_MAX)).min(SLOW_FOR_MAX);
@@ -103,6 +124,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 }
             }
             (self.syncer.job, self.syncer.unpolled) = (Some((job, self.now)), true);
+            self.syncer.allowance = std::mem::take(&mut self.syncer.next_allowance);
         }
     }
 
@@ -202,11 +224,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn is_store_stuck(&self) -> bool {
-        self.applier.waited() > self.election_timeouts(STUCK)
+        self.applier.waited() > self.election_timeouts(STUCK) + self.applier.allowance()
     }
 
     pub(crate) fn is_full_or_log_stalled(&self) -> bool {
-        let stalled = |(_, since): &(_, Instant)| self.now - *since > self.election_timeouts(STALL);
+        let stalled =
+            |(_, since): &(_, Instant)| self.now - *since > self.election_timeouts(STALL) + self.syncer.allowance;
         self.is_disk_full() || self.syncer.job.as_ref().is_some_and(stalled)
     }
 

@@ -97,6 +97,7 @@ impl Worker {
             }
             NodeMessage::Queued { id, stall } => self.driver().links().handle_queued(now.instant, from, id, stall),
             NodeMessage::Suspect { id, term } => self.driver().links().handle_suspect(from, id, term),
+            NodeMessage::Acquitted { id, term } => self.driver().links().handle_acquittal(from, id, term),
             NodeMessage::Wounded { id, attempt, stall } => {
                 // One that is stranded goes on waiting: its reruns would only be stranded in their turn.
                 if stall != Stall::Stranded {

@@ -73,11 +73,19 @@ fn strike(fault: &str) {
             let began = Instant::now();
             while began.elapsed() < Duration::from_secs(8) {}
         }
+        "toil" => toil(),
         _ => {
             let switch = fault.strip_prefix("panic while ");
             assert!(!switch.is_some_and(|path| std::path::Path::new(path).exists()), "a test asked for this");
         }
     }
+}
+
+/// Takes seconds in the kernel, as copying a large entry does where fresh memory is slow.
+fn toil() {
+    let (began, mut pages) = (Instant::now(), vec![0; 1 << 20]);
+    let mut zeros = std::fs::File::open("/dev/zero").expect("a test's machine has this device");
+    while began.elapsed() < Duration::from_secs(2) && io::Read::read_exact(&mut zeros, &mut pages).is_ok() {}
 }
 
 /// Grows the process, and ends it as the kernel would. Mapping one file again and again takes next to no processor time.

@@ -62,8 +62,12 @@ impl Image {
 pub(crate) type Applied = (LogPosition, Vec<u64>, Option<Vec<u8>>);
 
 pub(crate) fn entry(write: u64) -> Bytes {
+    entry_of(write, &[7; 100])
+}
+
+pub(crate) fn entry_of(write: u64, value: &[u8]) -> Bytes {
     let mut batch = Batch::default();
-    batch.push(Mutation::Put { table: Table::Records, key: &write.to_le_bytes(), value: &[7; 100] });
+    batch.push(Mutation::Put { table: Table::Records, key: &write.to_le_bytes(), value });
     batch.count_operation();
     batch.into_entry()
 }

@@ -6,6 +6,7 @@ use rand::Rng;
 use waybill_protocol::{MemberId, Place};
 use waybill_replica::{ProcessorUse, RouterLinks};
 
+use crate::disk::entry_of;
 use crate::harness::{ALL, Group};
 
 const BUSY: ProcessorUse = ProcessorUse { running: 0.4, queued: 0.0, wait: Duration::ZERO };
@@ -105,6 +106,21 @@ fn a_disk_that_is_mostly_slow_loses_the_lead_until_it_is_well() {
     }
     group.run(17_000);
     assert!(is_offered_the_lead(&mut group, old));
+}
+
+#[test]
+fn a_disk_gets_longer_for_a_large_entry_but_not_for_ever() {
+    for (takes_ms, keeps_lead) in [(5500, true), (9000, false)] {
+        for is_store in [false, true] {
+            let mut group = Group::new(4, |_| {});
+            let [primary, ..] = group.roles();
+            group.members[primary].disk.0.borrow_mut().is_store_stuck = is_store;
+            group.members[primary].sync_ms = if is_store { 0 } else { takes_ms };
+            group.replica(primary).propose(entry_of(u64::MAX, &vec![7; 60 << 20]));
+            group.run(takes_ms);
+            assert_eq!(group.primary() == Some(primary), keeps_lead, "{takes_ms} ms, in the store: {is_store}");
+        }
+    }
 }
 
 #[test]

@@ -3,10 +3,12 @@
 //! A long frame is sent in pieces, between which other frames may come. Each piece is framed in its turn, with the top
 //! bit of its length set and its checksum inverted.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::encode_into;
+use waybill_protocol::{encode_into, encode_to};
 
 const HEADER_BYTES: usize = 8;
 const PIECE_BIT: u32 = 1 << 31;
@@ -17,9 +19,97 @@ pub(crate) fn append(message: &impl Serialize, output: &mut Vec<u8>) {
     output.extend_from_slice(&[0; HEADER_BYTES]);
     encode_into(message, output);
     let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
-    let length = u32::try_from(payload.len()).expect("no message nears 4 GiB");
-    header[..4].copy_from_slice(&length.to_le_bytes());
-    header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+    header.copy_from_slice(&header_of(payload.len(), crc32c::crc32c(payload)));
+}
+
+fn header_of(payload_bytes: usize, checksum: u32) -> [u8; HEADER_BYTES] {
+    let length = u32::try_from(payload_bytes).expect("no message nears 4 GiB");
+    (u64::from(checksum) << 32 | u64::from(length)).to_le_bytes()
+}
+
+/// A whole frame, in runs of bytes that its clones share.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    runs: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Frame {
+    /// Those of the message's fields that are among `shared` are not copied.
+    pub(crate) fn of(message: &impl Serialize, shared: &[&Bytes]) -> Self {
+        let mut writer = Runs { shared, runs: VecDeque::new(), copied: Vec::new() };
+        encode_to(message, &mut writer);
+        writer.end_run();
+        let mut runs = writer.runs;
+        let payload_bytes = runs.iter().map(Bytes::len).sum();
+        let checksum = runs.iter().fold(0, |sum, run| crc32c::crc32c_append(sum, run));
+        runs.push_front(Bytes::copy_from_slice(&header_of(payload_bytes, checksum)));
+        Self { runs, bytes: HEADER_BYTES + payload_bytes }
+    }
+
+    /// From what `append` wrote.
+    pub(super) fn appended(frame: Vec<u8>) -> Self {
+        Self { bytes: frame.len(), runs: [frame.into()].into() }
+    }
+
+    /// Of the whole, however much has been taken.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn is_all_taken(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub(super) fn take_part(&mut self) -> Bytes {
+        match self.runs.pop_front_if(|run| run.len() <= PIECE_BYTES) {
+            Some(run) => run,
+            None => self.runs[0].split_to(PIECE_BYTES),
+        }
+    }
+}
+
+struct Runs<'a> {
+    shared: &'a [&'a Bytes],
+    runs: VecDeque<Bytes>,
+    copied: Vec<u8>,
+}
+
+impl Runs<'_> {
+    fn end_run(&mut self) {
+        if !self.copied.is_empty() {
+            self.runs.push_back(std::mem::take(&mut self.copied).into());
+        }
+    }
+}
+
+impl io::Write for Runs<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(&shared) = self.shared.iter().find(|shared| std::ptr::eq(&shared[..], bytes)) {
+            self.end_run();
+            self.runs.push_back(shared.clone());
+        } else {
+            self.copied.extend_from_slice(bytes);
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Adds a piece to those that have come, and takes the payload once it is whole. Room for all of it is made at once,
+/// since growing would copy tens of mebibytes in one go.
+pub(super) fn assemble(pieces: &mut Vec<u8>, piece: &[u8], payload_bytes_max: usize) -> io::Result<Option<Bytes>> {
+    pieces.extend_from_slice(piece);
+    if let Some(length) = take(&mut &pieces[..], payload_bytes_max)?.map(<[u8]>::len) {
+        return Ok(Some(Bytes::from(std::mem::take(pieces)).slice(HEADER_BYTES..HEADER_BYTES + length)));
+    }
+    if let Some(length) = pieces.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) {
+        pieces.reserve_exact(HEADER_BYTES + length - pieces.len());
+    }
+    Ok(None)
 }
 
 /// Takes the first frame off `input` and returns its payload, if all of it is there.

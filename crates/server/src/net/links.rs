@@ -11,14 +11,18 @@ use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use waybill_protocol::{GroupId, LARGE_MESSAGE_BYTES, LinkId, MemberId, Membership, NEWEST_FORMAT, OLDEST_FORMAT};
+use waybill_protocol::{
+    GroupId, LARGE_MESSAGE_BYTES, LinkId, MemberId, Membership, NEWEST_FORMAT, OLDEST_FORMAT, encoded_size,
+};
 
 use super::dial::{self, Destination};
+use super::frame::Frame;
 use super::greeting::{Answer, Formats, Greeting, Party};
 use super::queue::{Kind, Queue};
 use super::{Certificates, Complaints, Source, Stream, frame};
@@ -68,8 +72,48 @@ pub(crate) struct Links {
 
 pub(crate) enum LinkEvent<'a> {
     Up,
-    Message(&'a [u8]),
+    Message(Payload<'a>),
     Down,
+}
+
+pub(crate) enum Payload<'a> {
+    Borrowed(&'a [u8]),
+    /// It came in pieces. Whoever shares the links with another thread should let go of them before decoding it.
+    Assembled(Bytes),
+}
+
+impl std::ops::Deref for Payload<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(bytes) => bytes,
+            Self::Assembled(bytes) => bytes,
+        }
+    }
+}
+
+pub(crate) enum Outgoing<M> {
+    Plain(M),
+    Framed(Frame),
+}
+
+impl<M: Serialize> Outgoing<M> {
+    /// Encodes a large message now, so that the links need not be held meanwhile. `shared` is as for `Frame::of`.
+    pub(crate) fn prepare(message: M, shared: impl FnOnce(&M) -> Vec<&Bytes>) -> Self {
+        if encoded_size(&message) <= frame::PIECE_BYTES {
+            Self::Plain(message)
+        } else {
+            Self::Framed(Frame::of(&message, &shared(&message)))
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Plain(message) => encoded_size(message),
+            Self::Framed(frame) => frame.bytes(),
+        }
+    }
 }
 
 struct Link {
@@ -137,6 +181,10 @@ impl Links {
         for id in outdated.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.fail(id, frame::invalid(format!("it does not speak format version {version}")));
         }
+    }
+
+    pub(crate) fn required_format(&self) -> u32 {
+        self.spoken.required
     }
 
     /// The newest that this build and every router that it has a link with all speak.
@@ -254,37 +302,22 @@ impl Links {
     }
 
     pub(crate) fn send(&mut self, id: LinkId, message: &impl Serialize) {
-        self.push(id, message, Kind::Sent);
+        self.post(id, &Outgoing::Plain(message), Kind::Sent);
     }
 
-    /// For a message that its sender can repeat. It passes no other, and is dropped if the link is far behind.
-    /// What is being relayed does not count, or one router could keep a backup's acknowledgements from its primary.
-    pub(crate) fn offer(&mut self, id: LinkId, message: &impl Serialize) {
-        // The last that was relayed may have overshot its limit. That does count, or together they could break the link.
-        let relayed_bytes = |link: &Link| link.queue.relayed_bytes().min(RELAYED_BYTES_MAX);
-        let is_full = |link: &Link| link.unsent_bytes() - relayed_bytes(link) > OFFERED_BYTES_MAX;
-        self.push_unless(id, message, Kind::Offered, is_full);
-    }
-
-    /// As `offer`, for a message whose sender is told to slow down, and would take seconds to repeat it.
-    pub(crate) fn relay(&mut self, id: LinkId, message: &impl Serialize) {
-        self.push_unless(id, message, Kind::Relayed, |link| link.unsent_bytes() > RELAYED_BYTES_MAX);
-    }
-
-    fn push_unless(&mut self, id: LinkId, message: &impl Serialize, kind: Kind, is_full: impl Fn(&Link) -> bool) {
-        if self.links.get(&id).is_some_and(is_full) {
-            self.metrics.dropped_messages.inc();
-        } else {
-            self.push(id, message, kind);
-        }
-    }
-
-    fn push(&mut self, id: LinkId, message: &impl Serialize, kind: Kind) {
+    pub(crate) fn post(&mut self, id: LinkId, message: &Outgoing<impl Serialize>, kind: Kind) {
         let Some(link) = self.links.get_mut(&id).filter(|it| it.newest_format >= self.spoken.required) else { return };
+        if link.is_full_for(kind) {
+            self.metrics.dropped_messages.inc();
+            return;
+        }
         if link.unsent_bytes() > UNSENT_BYTES_MAX {
             return self.fail(id, io::Error::other("it has fallen too far behind"));
         }
-        link.queue.push(&mut link.stream, message, kind);
+        match message {
+            Outgoing::Plain(message) => link.queue.push(&mut link.stream, message, kind),
+            Outgoing::Framed(frame) => link.queue.push_frame(frame.clone(), kind),
+        }
         enlist(id, &mut link.is_dirty, &mut self.dirty);
     }
 
@@ -309,13 +342,18 @@ impl Links {
 
     /// One write for each link that has something to say.
     pub(crate) fn flush(&mut self) {
+        let mut unfinished = Vec::new();
         while let Some(id) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.is_dirty = false;
             let had_room = link.unsent_bytes() < ROOM_BYTES;
-            let flushed = link.queue.flush(&mut link.stream);
+            let flushed = link.queue.flush(&mut link.stream, PIECES_PER_TURN);
+            let is_unfinished = matches!(flushed, Ok(true));
+            if is_unfinished {
+                enlist(id, &mut link.is_dirty, &mut unfinished);
+            }
             // No event need follow, and a sender may be waiting.
-            if !had_room && link.unsent_bytes() < ROOM_BYTES {
+            if is_unfinished || !had_room && link.unsent_bytes() < ROOM_BYTES {
                 enlist(id, &mut link.is_ready, &mut self.ready);
             }
             if link.unsent_bytes() > 0 {
@@ -327,6 +365,7 @@ impl Links {
                 self.fail(id, error);
             }
         }
+        self.dirty.append(&mut unfinished);
     }
 
     /// As `flush`, for when nobody is taking the events that say there is room. Returns whether all has been sent.
@@ -385,10 +424,8 @@ impl Links {
                     && frame::is_piece(rest)
                 {
                     let Some(piece) = frame::take_piece(&mut rest)? else { return Ok(bytes.len() - rest.len()) };
-                    link.pieces.extend_from_slice(piece);
-                    if let Some(payload) = frame::take(&mut &link.pieces[..], MESSAGE_BYTES_MAX)? {
-                        handle(id, party, LinkEvent::Message(payload))?;
-                        link.pieces = Vec::new();
+                    if let Some(payload) = frame::assemble(&mut link.pieces, piece, MESSAGE_BYTES_MAX)? {
+                        handle(id, party, LinkEvent::Message(Payload::Assembled(payload)))?;
                     }
                     continue;
                 }
@@ -396,7 +433,7 @@ impl Links {
                 let Some(payload) = frame::take(&mut rest, limit)? else { return Ok(bytes.len() - rest.len()) };
                 let (party, theirs) = match link.stage {
                     Stage::Up(party) => {
-                        handle(id, party, LinkEvent::Message(payload))?;
+                        handle(id, party, LinkEvent::Message(Payload::Borrowed(payload)))?;
                         continue;
                     }
                     Stage::Accepted => {
@@ -516,6 +553,18 @@ impl Links {
 impl Link {
     fn unsent_bytes(&self) -> usize {
         self.stream.unsent_bytes() + self.queue.bytes()
+    }
+
+    fn is_full_for(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::Sent => false,
+            // What is being relayed does not count, or one router could keep a backup's acknowledgements from its primary.
+            // But the last that was may have overshot its limit. That does, or together they could break the link.
+            Kind::Offered => {
+                self.unsent_bytes() - self.queue.relayed_bytes().min(RELAYED_BYTES_MAX) > OFFERED_BYTES_MAX
+            }
+            Kind::Relayed => self.unsent_bytes() > RELAYED_BYTES_MAX,
+        }
     }
 }
 

@@ -23,8 +23,9 @@ use waybill_protocol::{LinkId, NodeMessage};
 pub(crate) use complaints::Complaints;
 pub(crate) use frame::{decode, invalid};
 pub(crate) use greeting::Party;
-pub(crate) use links::{LinkEvent, Links};
+pub(crate) use links::{LinkEvent, Links, Outgoing, Payload};
 pub(crate) use listener::{Listener, bind};
+pub(crate) use queue::Kind;
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
 pub(crate) use tls::{Certificates, MEMBER_NAME};
 
@@ -36,6 +37,15 @@ pub(crate) enum MemberMessage {
     ForRouters(NodeMessage),
     /// The version that the sender requires. It comes before anything that needs that version.
     RequireFormat(u32),
+}
+
+impl MemberMessage {
+    pub(crate) fn large_fields(&self) -> Vec<&bytes::Bytes> {
+        match self {
+            Self::ForCore(message) => message.large_fields(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// What an event is about.

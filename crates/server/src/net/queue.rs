@@ -7,13 +7,12 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 
-use super::{Stream, frame};
+use super::Stream;
+use super::frame::{self, Frame};
 
 #[derive(Default)]
 pub(super) struct Queue {
-    frames: VecDeque<(Vec<u8>, Kind)>,
-    /// How much of the first has been handed over.
-    fed: usize,
+    frames: VecDeque<(Frame, Kind)>,
     bytes: usize,
     /// How many of those are of `Kind::Relayed`.
     relayed_bytes: usize,
@@ -22,10 +21,12 @@ pub(super) struct Queue {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Kind {
-    /// Only this kind may pass those in the queue, if it is small.
+pub(crate) enum Kind {
+    /// It is lost only with its link. Only this kind may pass those in the queue, if it is small.
     Sent,
+    /// Its sender can repeat it, so it is dropped if the link is far behind.
     Offered,
+    /// As `Offered`, but its sender is told to slow down, and would take seconds to repeat it.
     Relayed,
 }
 
@@ -49,23 +50,31 @@ impl Queue {
             self.passed = self.passed.saturating_add(bytes);
         } else {
             let is_all = start == 0 && bytes > frame::PIECE_BYTES;
-            self.frames.push_back((if is_all { std::mem::take(output) } else { output.split_off(start) }, kind));
-            self.bytes += bytes;
-            if kind == Kind::Relayed {
-                self.relayed_bytes += bytes;
-            }
+            self.push_frame(
+                Frame::appended(if is_all { std::mem::take(output) } else { output.split_off(start) }),
+                kind,
+            );
         }
     }
 
-    /// Writes what the kernel will take. If any is left here, some is left in the stream too.
-    pub(super) fn flush(&mut self, stream: &mut Stream) -> std::io::Result<()> {
-        loop {
+    pub(super) fn push_frame(&mut self, frame: Frame, kind: Kind) {
+        self.bytes += frame.bytes();
+        if kind == Kind::Relayed {
+            self.relayed_bytes += frame.bytes();
+        }
+        self.frames.push_back((frame, kind));
+    }
+
+    /// Writes what the kernel will take, up to so many helpings, since other links are waiting. Returns whether it might take more.
+    pub(super) fn flush(&mut self, stream: &mut Stream, helpings_max: usize) -> std::io::Result<bool> {
+        for _ in 0..helpings_max {
             self.feed(stream);
             stream.flush()?;
             if self.frames.is_empty() || stream.unsent_bytes() > 0 {
-                return Ok(());
+                return Ok(false);
             }
         }
+        Ok(true)
     }
 
     /// Once the last helping has left. The next matches all that has passed it, so the queue gets half of a busy link.
@@ -77,20 +86,19 @@ impl Queue {
         let bytes_left = self.bytes.saturating_sub(unsent.max(frame::PIECE_BYTES));
         self.passed = 0;
         while self.bytes > bytes_left {
-            let (first, kind) = &self.frames[0];
-            let part = &first[self.fed..first.len().min(self.fed + frame::PIECE_BYTES)];
-            if part.len() == first.len() {
-                stream.output().extend_from_slice(part);
+            let (first, kind) = &mut self.frames[0];
+            let part = first.take_part();
+            if part.len() == first.bytes() {
+                stream.output().extend_from_slice(&part);
             } else {
-                frame::append_piece(part, stream.output());
+                frame::append_piece(&part, stream.output());
             }
-            (self.fed, self.bytes) = (self.fed + part.len(), self.bytes - part.len());
+            self.bytes -= part.len();
             if *kind == Kind::Relayed {
                 self.relayed_bytes -= part.len();
             }
-            if self.fed == first.len() {
+            if first.is_all_taken() {
                 self.frames.pop_front();
-                self.fed = 0;
             }
         }
     }

@@ -57,7 +57,7 @@ impl End {
             self.link = Some(id);
             self.heard.push(match event {
                 LinkEvent::Up => "up".into(),
-                LinkEvent::Message(payload) => decode(payload)?,
+                LinkEvent::Message(payload) => decode(&payload)?,
                 LinkEvent::Down => "down".into(),
             });
             Ok(())
@@ -70,7 +70,11 @@ impl End {
     }
 
     fn offer(&mut self, text: &str) {
-        self.links.offer(self.link.unwrap(), &text);
+        self.links.post(self.link.unwrap(), &Outgoing::Plain(text), Kind::Offered);
+    }
+
+    fn relay(&mut self, text: &str) {
+        self.links.post(self.link.unwrap(), &Outgoing::Plain(text), Kind::Relayed);
     }
 }
 
@@ -129,8 +133,8 @@ fn a_restarted_node_is_dialled_again_on_a_new_link() {
 #[test]
 fn what_a_member_relays_does_not_crowd_out_its_own_messages() {
     let (mut member, mut primary) = linked();
-    let (link, request) = (member.link.unwrap(), "x".repeat(1 << 20));
-    (0..100).for_each(|_| member.links.relay(link, &request));
+    let request = "x".repeat(1 << 20);
+    (0..100).for_each(|_| member.relay(&request));
     member.offer("stored");
     assert_eq!(member.metrics.dropped_messages.get(), 0);
     run_until(&mut member, &mut primary, |_, primary| primary.heard.last().is_some_and(|last| last == "stored"));
@@ -142,8 +146,8 @@ fn what_a_member_relays_does_not_crowd_out_its_own_messages() {
 #[test]
 fn nor_do_relayed_messages_that_fit_in_one_piece() {
     let (mut member, mut primary) = linked();
-    let (link, request) = (member.link.unwrap(), "x".repeat(frame::PIECE_BYTES / 2));
-    (0..800).for_each(|_| member.links.relay(link, &request));
+    let request = "x".repeat(frame::PIECE_BYTES / 2);
+    (0..800).for_each(|_| member.relay(&request));
     member.offer("stored");
     assert_eq!(member.metrics.dropped_messages.get(), 0);
     run_until(&mut member, &mut primary, |_, primary| primary.heard.last().is_some_and(|last| last == "stored"));
@@ -153,9 +157,9 @@ fn nor_do_relayed_messages_that_fit_in_one_piece() {
 #[test]
 fn a_link_that_is_full_of_both_drops_messages_and_is_not_broken() {
     let (mut member, _paused) = linked();
-    let (link, request) = (member.link.unwrap(), "x".repeat(1 << 20));
-    (0..383).for_each(|_| member.links.relay(link, &request));
-    member.links.relay(link, &"x".repeat(waybill_protocol::MESSAGE_BYTES_MAX));
+    let request = "x".repeat(1 << 20);
+    (0..383).for_each(|_| member.relay(&request));
+    member.relay(&"x".repeat(waybill_protocol::MESSAGE_BYTES_MAX));
     (0..100).for_each(|_| member.offer(&request));
     member.say("heartbeat");
     member.turn();
@@ -208,4 +212,16 @@ fn a_link_whose_sender_does_not_heed_it_is_broken() {
     (0..18).for_each(|_| router.say(&message));
     run_until(&mut router, &mut node, |router, _| router.heard.len() > 1);
     assert_eq!(router.heard[1], "down");
+}
+
+#[test]
+fn a_large_field_is_sent_from_where_it_lies() {
+    let (mut router, mut node) = linked();
+    let entry = bytes::Bytes::from("x".repeat(20 << 20));
+    let message = Outgoing::prepare(entry.clone(), |entry| vec![entry]);
+    assert!(matches!(message, Outgoing::Framed(_)) && !entry.is_unique());
+    (0..2).for_each(|_| router.links.post(router.link.unwrap(), &message, Kind::Offered));
+    drop(message);
+    run_until(&mut router, &mut node, |_, node| node.heard.len() == 3);
+    assert!(node.heard[1..].iter().all(|heard| *heard == entry) && entry.is_unique());
 }

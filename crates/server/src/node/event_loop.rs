@@ -4,8 +4,9 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use mio::{Events, Poll};
-use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
+use waybill_node::{Effect, Fatal, Prefetch};
 use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
 
 use super::disk::Disk;
@@ -14,12 +15,15 @@ use super::intake::{FromRouter, Intake};
 use super::link_thread::LinkThread;
 use super::log_writer::{Ended, LogWriter};
 use super::peers::Peers;
+use super::pulse::Pulse;
 use super::steward::Steward;
 use super::vitals::{ProcessorShare, Vitals};
 use super::workers::Workers;
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
-use crate::net::{self, LinkEvent, Links, Listener, MemberMessage, Party, SCRATCH_BYTES, Source};
+use crate::net::{
+    self, Kind, LinkEvent, Links, Listener, MemberMessage, Outgoing, Party, Payload, SCRATCH_BYTES, Source,
+};
 use crate::process::Clocks;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
@@ -33,10 +37,11 @@ pub(super) struct EventLoop {
     pub clocks: Clocks,
     pub poll: Poll,
     pub listener: Listener,
-    /// Never locked while the core works, so that the watchdog can speak if that does not end.
+    /// Never locked while the core works, or a large message is encoded or decoded, so that the watchdog can speak meanwhile.
     pub links: Arc<Mutex<Links>>,
     pub link_thread: LinkThread,
     pub peers: Peers,
+    pub pulse: Pulse,
     pub intake: Intake,
     pub workers: Workers,
     /// It was started as a replacement, and has not yet said that it has caught up.
@@ -49,11 +54,17 @@ pub(super) struct EventLoop {
 
 /// What the links with other members have for the core.
 enum Arrival {
-    /// With the format that its sender requires.
-    FromPeer(LinkId, PeerMessage, u32),
+    Message(Sender, MemberMessage),
+    /// It is decoded once the links have been let go.
+    Large(Sender, Bytes),
     PeerLost(MemberId),
-    /// From another member's watchdog.
-    ForRouters(MemberId, NodeMessage),
+}
+
+#[derive(Clone, Copy)]
+struct Sender {
+    member: MemberId,
+    link: LinkId,
+    required_format: u32,
 }
 
 pub(super) fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
@@ -82,7 +93,8 @@ impl EventLoop {
             self.read_links(instant, &mut scratch, &mut arrivals);
             // Or, after a pause, a ping that has just been read would make its router's clock seem ahead.
             let (instant, now) = self.clocks.read();
-            self.deliver(now, &mut arrivals);
+            self.deliver_from_peers(now, &mut arrivals);
+            self.deliver_from_routers(now);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
                 measure_at = instant + MEASURE_EVERY;
@@ -179,16 +191,16 @@ impl EventLoop {
                     peers.add(peer, link);
                     has_new_peer = true;
                 }
-                (Party::Node(_, peer), LinkEvent::Message(bytes)) => match net::decode(bytes)? {
-                    MemberMessage::ForCore(message) if message.from != peer => {
-                        return Err(net::invalid(format!("member {peer} sent a message as {}", message.from)));
+                (Party::Node(_, member), LinkEvent::Message(payload)) => {
+                    let sender = Sender { member, link, required_format: peers.format_of(link) };
+                    match payload {
+                        Payload::Assembled(bytes) => arrivals.push(Arrival::Large(sender, bytes)),
+                        Payload::Borrowed(bytes) => match net::decode(bytes)? {
+                            MemberMessage::RequireFormat(version) => peers.note_format(link, version),
+                            message => arrivals.push(Arrival::Message(sender, message)),
+                        },
                     }
-                    MemberMessage::ForCore(message) => {
-                        arrivals.push(Arrival::FromPeer(link, message, peers.format_of(link)))
-                    }
-                    MemberMessage::ForRouters(message) => arrivals.push(Arrival::ForRouters(peer, message)),
-                    MemberMessage::RequireFormat(version) => peers.note_format(link, version),
-                },
+                }
                 (Party::Node(_, peer), LinkEvent::Down) => {
                     arrivals.extend(peers.remove(peer, link).then_some(Arrival::PeerLost(peer)));
                 }
@@ -216,28 +228,52 @@ impl EventLoop {
         }
     }
 
-    fn deliver(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
-        let (core, mut inspections) = (&mut self.core, Vec::new());
-        let all_links = || [&self.links, self.link_thread.links()].into_iter().map(|links| lock(links));
+    fn deliver_from_peers(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
         for arrival in arrivals.drain(..) {
-            match arrival {
-                Arrival::FromPeer(link, message, format) => {
-                    if format > self.format.version() && core.is_from_own_group(&message) {
-                        if let Err(error) = self.format.raise(format) {
-                            lock(&self.links).fail(link, error);
-                            continue;
-                        }
-                        all_links().for_each(|mut links| announce(core, &mut links, &self.format));
-                    }
-                    core.handle_peer_message(now, message)
+            let (sender, message) = match arrival {
+                Arrival::Message(sender, message) => (sender, Ok(message)),
+                Arrival::Large(sender, bytes) => (sender, net::decode(&bytes)),
+                Arrival::PeerLost(peer) => {
+                    self.core.handle_peer_lost(now, peer);
+                    continue;
                 }
-                Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
-                Arrival::ForRouters(from, message) => {
-                    let relayed = NodeMessage::Relayed { from, message: encode(&message).into() };
-                    all_links().for_each(|mut links| links.send_to_each(|party| party == Party::Router, &relayed));
-                }
+            };
+            if let Err(error) = message.and_then(|message| self.deliver_from_peer(now, sender, message)) {
+                lock(&self.links).fail(sender.link, error);
             }
         }
+    }
+
+    /// An error ends the link.
+    fn deliver_from_peer(&mut self, now: Now, sender: Sender, message: MemberMessage) -> std::io::Result<()> {
+        let all_links = || [&self.links, self.link_thread.links()].into_iter().map(|links| lock(links));
+        match message {
+            MemberMessage::ForCore(message) if message.from != sender.member => {
+                return Err(net::invalid(format!("member {} sent a message as {}", sender.member, message.from)));
+            }
+            MemberMessage::ForCore(message) => {
+                if sender.required_format > self.format.version() && self.core.is_from_own_group(&message) {
+                    self.format.raise(sender.required_format)?;
+                    all_links().for_each(|mut links| announce(&mut self.core, &mut links, &self.format));
+                }
+                self.core.handle_peer_message(now, message)
+            }
+            MemberMessage::ForRouters(message) => {
+                if matches!(message, NodeMessage::Busy) {
+                    self.core.handle_peer_busy(sender.member);
+                }
+                let relayed = NodeMessage::Relayed { from: sender.member, message: encode(&message).into() };
+                all_links().for_each(|mut links| links.send_to_each(|party| party == Party::Router, &relayed));
+            }
+            // It was noted as it was read.
+            MemberMessage::RequireFormat(_) => {}
+        }
+        Ok(())
+    }
+
+    fn deliver_from_routers(&mut self, now: Now) {
+        let (core, mut inspections) = (&mut self.core, Vec::new());
+        let all_links = || [&self.links, self.link_thread.links()].into_iter().map(|links| lock(links));
         for (link, arrival) in self.intake.drain() {
             match arrival {
                 FromRouter::Came => core.handle_link_opened(link),
@@ -267,7 +303,6 @@ impl EventLoop {
 
     /// The log's job starts before any socket is written, so the sync runs while the entries travel.
     fn carry_out_effects(&mut self) {
-        let mut links = lock(&self.links);
         while let Some(effect) = self.core.poll_effect() {
             match effect {
                 Effect::WriteLog(job) => self.log.start(job),
@@ -277,20 +312,27 @@ impl EventLoop {
                 }
                 Effect::Scan(job) => self.link_thread.run(self.workers.scan(&self.core, job)),
                 Effect::BackupScan(job) => self.workers.scan_as_backup(&self.core, job),
-                Effect::ToRouter { link, message } => self.link_thread.send(&mut links, link, message),
+                Effect::ToRouter { link, message } => self.link_thread.send(&self.links, link, message),
                 Effect::ToPeer(message) => {
-                    let send = match (message.is_urgent(), message.is_relayed()) {
-                        (true, _) => Links::send,
-                        (false, true) => Links::relay,
-                        (false, false) => Links::offer,
+                    let kind = match (message.is_urgent(), message.is_relayed()) {
+                        (true, _) => Kind::Sent,
+                        (false, true) => Kind::Relayed,
+                        (false, false) => Kind::Offered,
                     };
-                    let (to, message) = (message.to, MemberMessage::ForCore(message));
-                    self.peers.links_with(to).for_each(|link| send(&mut links, link, &message));
+                    self.pulse.note_sent(&message);
+                    let links = self.peers.links_with(message.to);
+                    let message = Outgoing::prepare(MemberMessage::ForCore(message), MemberMessage::large_fields);
+                    links.for_each(|link| lock(&self.links).post(link, &message, kind));
                 }
             }
         }
+        self.pulse.keep(|sent| self.core.stands_by(sent));
+        // This turn may have begun just before a heartbeat was due, and the next may be as long.
+        if super::watchdog::is_busy() || self.pulse.is_heartbeat_overdue() {
+            self.pulse.repeat(&mut lock(&self.links));
+        }
+        lock(&self.links).flush();
         self.link_thread.flush();
-        links.flush();
     }
 
     /// Returns whether the core has something to say about it.

@@ -9,14 +9,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use bytes::Bytes;
 use waybill_node::Drafts;
 use waybill_protocol::{DecodeError, LinkId, Request, RequestId, RouterMessage};
 
-use crate::net::LinkEvent;
+use crate::net::{LinkEvent, Payload};
 
 const BATCH_MESSAGES_MAX: usize = 16;
-/// A larger message is decoded where it lies.
-const COPIED_BYTES_MAX: usize = 256 << 10;
 
 pub(super) enum FromRouter {
     Came,
@@ -30,7 +29,7 @@ pub(super) type Arrivals = Vec<(LinkId, FromRouter)>;
 
 #[derive(Default)]
 pub(super) struct Intake {
-    ready: VecDeque<(LinkId, FromRouter)>,
+    ready: VecDeque<(LinkId, Received)>,
     /// Batches that have come back before an earlier one, by their serial numbers.
     early: BTreeMap<u64, Arrivals>,
     batches_taken: u64,
@@ -45,20 +44,26 @@ pub(super) struct Batch {
 
 enum Item {
     Encoded(Range<usize>),
-    Decoded(Box<FromRouter>),
+    Received(Box<Received>),
+}
+
+enum Received {
+    Decoded(FromRouter),
+    /// It is decoded once the links have been let go.
+    Large(Bytes),
 }
 
 impl Intake {
     /// No batch that has yet to come back may have anything from this link.
     pub(super) fn push(&mut self, link: LinkId, event: LinkEvent<'_>) {
-        self.ready.push_back((link, decode(event)));
+        self.ready.push_back((link, Received::of(event)));
     }
 
     /// Batches are numbered from 0.
     pub(super) fn handle_decoded(&mut self, serial: u64, arrivals: Arrivals) {
         self.early.insert(serial, arrivals);
         while let Some(next) = self.early.remove(&self.batches_taken) {
-            self.ready.extend(next);
+            self.ready.extend(next.into_iter().map(|(link, arrival)| (link, Received::Decoded(arrival))));
             self.batches_taken += 1;
         }
     }
@@ -68,7 +73,7 @@ impl Intake {
     }
 
     pub(super) fn drain(&mut self) -> impl Iterator<Item = (LinkId, FromRouter)> {
-        self.ready.drain(..).filter(|(link, arrival)| {
+        self.ready.drain(..).map(|(link, received)| (link, received.decode())).filter(|(link, arrival)| {
             match arrival {
                 FromRouter::Garbled(_) => self.garbled.push(*link),
                 FromRouter::Left => self.garbled.retain(|other| other != link),
@@ -85,11 +90,11 @@ impl Batch {
             *self = Self { bytes: Vec::with_capacity(4 << 10), items: Vec::with_capacity(BATCH_MESSAGES_MAX) };
         }
         let item = match event {
-            LinkEvent::Message(message) if message.len() <= COPIED_BYTES_MAX => {
+            LinkEvent::Message(Payload::Borrowed(message)) => {
                 self.bytes.extend_from_slice(message);
                 Item::Encoded(self.bytes.len() - message.len()..self.bytes.len())
             }
-            event => Item::Decoded(decode(event).into()),
+            event => Item::Received(Received::of(event).into()),
         };
         self.items.push((link, item));
     }
@@ -105,8 +110,8 @@ impl Batch {
     pub(super) fn decode(self, mut draft: impl FnMut(RequestId, &Request) -> Option<Drafts>) -> Arrivals {
         let decode_item = |(link, item)| {
             let mut arrival = match item {
-                Item::Encoded(range) => decode(LinkEvent::Message(&self.bytes[range])),
-                Item::Decoded(arrival) => *arrival,
+                Item::Encoded(range) => decode(&self.bytes[range]),
+                Item::Received(received) => received.decode(),
             };
             if let FromRouter::Message(RouterMessage::Request { id, request }, drafts) = &mut arrival {
                 *drafts = draft(*id, request).unwrap_or_default();
@@ -117,14 +122,28 @@ impl Batch {
     }
 }
 
-fn decode(event: LinkEvent<'_>) -> FromRouter {
-    match event {
-        LinkEvent::Up => FromRouter::Came,
-        LinkEvent::Message(message) => match RouterMessage::decode(message) {
-            Ok(message) => FromRouter::Message(message, Drafts::default()),
-            Err(error) => FromRouter::Garbled(error),
-        },
-        LinkEvent::Down => FromRouter::Left,
+impl Received {
+    fn of(event: LinkEvent<'_>) -> Self {
+        match event {
+            LinkEvent::Up => Self::Decoded(FromRouter::Came),
+            LinkEvent::Message(Payload::Borrowed(message)) => Self::Decoded(decode(message)),
+            LinkEvent::Message(Payload::Assembled(message)) => Self::Large(message),
+            LinkEvent::Down => Self::Decoded(FromRouter::Left),
+        }
+    }
+
+    fn decode(self) -> FromRouter {
+        match self {
+            Self::Decoded(arrival) => arrival,
+            Self::Large(message) => decode(&message),
+        }
+    }
+}
+
+fn decode(message: &[u8]) -> FromRouter {
+    match RouterMessage::decode(message) {
+        Ok(message) => FromRouter::Message(message, Drafts::default()),
+        Err(error) => FromRouter::Garbled(error),
     }
 }
 
@@ -146,11 +165,11 @@ mod tests {
     fn messages_keep_their_order_whichever_worker_ends_first_and_stop_at_one_that_is_garbled() {
         let message = |id| if id == 130 { vec![0xFF] } else { encode(&RouterMessage::Cancel { id: RequestId(id) }) };
         let mut intake = Intake::default();
-        (0..2).for_each(|id| intake.push(LinkId(1), LinkEvent::Message(&message(id))));
+        (0..2).for_each(|id| intake.push(LinkId(1), LinkEvent::Message(Payload::Borrowed(&message(id)))));
         assert_eq!(cancelled(&mut intake), [0, 1]);
         for (serial, ids) in [2..100, 100..101, 101..135, 135..140].into_iter().enumerate().rev() {
             let mut batch = Batch::default();
-            ids.for_each(|id| batch.push(LinkId(1), LinkEvent::Message(&message(id))));
+            ids.for_each(|id| batch.push(LinkId(1), LinkEvent::Message(Payload::Borrowed(&message(id)))));
             assert!(cancelled(&mut intake).is_empty());
             intake.handle_decoded(serial as u64, batch.decode(|_, _| None));
         }

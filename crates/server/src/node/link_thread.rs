@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Waker};
-use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage, encoded_size};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage};
 
 use super::event_loop::lock;
 use super::intake::Batch;
-use crate::net::{self, Links, SCRATCH_BYTES, Source};
+use crate::net::{self, Kind, Links, Outgoing, SCRATCH_BYTES, Source};
 use crate::process;
 
 /// Between turns it is deaf, so that a router need not wake it, nor it a worker, for each message.
@@ -34,10 +34,11 @@ pub(super) struct LinkThread {
     waker: Waker,
     has_links: bool,
     /// Of this turn.
-    replies: Vec<(LinkId, NodeMessage)>,
+    replies: Vec<Reply>,
     calls: Vec<Call>,
 }
 
+type Reply = (LinkId, Outgoing<NodeMessage>, Kind);
 type Call = Box<dyn FnOnce() + Send>;
 
 struct Shared {
@@ -48,7 +49,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Orders {
-    replies: Vec<Vec<(LinkId, NodeMessage)>>,
+    replies: Vec<Vec<Reply>>,
     reply_bytes: usize,
     calls: Vec<Call>,
     batches_made: u64,
@@ -105,8 +106,13 @@ impl LinkThread {
         self.has_links = false;
     }
 
-    pub(super) fn send(&mut self, own: &mut Links, link: LinkId, message: NodeMessage) {
-        if self.has_links { self.replies.push((link, message)) } else { send(own, link, &message) }
+    pub(super) fn send(&mut self, own: &Mutex<Links>, link: LinkId, message: NodeMessage) {
+        let kind = match &message {
+            NodeMessage::Relayed { message, .. } if message.len() >= LARGE_MESSAGE_BYTES => Kind::Relayed,
+            _ => Kind::Sent,
+        };
+        let message = Outgoing::prepare(message, |_| Vec::new());
+        if self.has_links { self.replies.push((link, message, kind)) } else { lock(own).post(link, &message, kind) }
     }
 
     /// For a call that wakes another thread, which costs as much as serving a request.
@@ -118,7 +124,7 @@ impl LinkThread {
         if self.replies.is_empty() && self.calls.is_empty() {
             return;
         }
-        let bytes: usize = self.replies.iter().map(|(_, message)| encoded_size(message)).sum();
+        let bytes: usize = self.replies.iter().map(|(_, message, _)| message.bytes()).sum();
         let (replies, mut orders) = (self.replies.drain(..).collect(), self.shared.orders.lock());
         orders.replies.push(replies);
         orders.reply_bytes += bytes;
@@ -196,15 +202,8 @@ impl Shared {
         let replies = std::mem::take(&mut orders.replies);
         orders.reply_bytes = 0;
         drop(orders);
-        replies.iter().flatten().for_each(|(link, message)| send(links, *link, message));
+        replies.iter().flatten().for_each(|(link, message, kind)| links.post(*link, message, *kind));
         links.flush();
         self.is_behind.store(links.backlogs().next().is_some(), SeqCst);
-    }
-}
-
-fn send(links: &mut Links, link: LinkId, message: &NodeMessage) {
-    match message {
-        NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => links.relay(link, message),
-        _ => links.send(link, message),
     }
 }

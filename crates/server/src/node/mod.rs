@@ -13,6 +13,7 @@ mod link_thread;
 mod log_writer;
 mod peers;
 mod pool;
+mod pulse;
 mod report;
 mod steward;
 mod vitals;
@@ -47,6 +48,7 @@ use intake::{Arrivals, Intake};
 use link_thread::LinkThread;
 use log_writer::LogWriter;
 use peers::Peers;
+use pulse::Pulse;
 use steward::Steward;
 use vitals::Vitals;
 use workers::Workers;
@@ -110,7 +112,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let on_backlog = mailbox.clone();
     let link_thread = LinkThread::start(&links, move || on_backlog.post(Mail::Wake))?;
     let links = Arc::new(Mutex::new(links));
-    watchdog::start(activity, [links.clone(), link_thread.links().clone()])?;
+    let (pulse, election_timeout) = (Pulse::default(), std::time::Duration::from_millis(settings.election_timeout_ms));
+    watchdog::start(activity, [links.clone(), link_thread.links().clone()], pulse.clone(), election_timeout)?;
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
@@ -129,6 +132,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         links,
         link_thread,
         peers,
+        pulse,
         is_newcomer,
         mailbox,
         inbox,

@@ -5,25 +5,29 @@
 //! told which. A process that is killed for memory can say nothing then, so it must have spoken before.
 //!
 //! The measure is that thread's processor time. A request that merely happened to be running when the process was
-//! paused, starved, or left waiting for its disk uses none, and is not suspected.
+//! paused, starved, or left waiting for its disk uses none, and is not suspected. One that the node has got over
+//! is acquitted.
 //!
 //! Whatever holds the thread up, routers are told that the process is running, so that they do not hasten an election.
+//! While it is getting on, the other members are sent its `pulse`.
 //!
 //! All of this goes to every router, both directly and through the other members. The way that a request came may be a
 //! relay, or may have failed since; but a router that can give it to a successor can hear from that successor.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
 use rustix::thread::{Pid, gettid};
+use waybill_document::Odometer;
 use waybill_node::{Activity, Job, Requester};
-use waybill_protocol::NodeMessage;
+use waybill_protocol::{NodeMessage, VersionGate};
 
 use super::event_loop::lock;
 use super::last_words;
+use super::pulse::{self, LongTurn, Pulse};
 use crate::net::{Links, MemberMessage, Party};
 use crate::process;
 
@@ -35,6 +39,8 @@ const GROWTH_BYTES_MAX: u64 = 128 << 20;
 /// Sooner than a router would complain of silence, and later than the next heartbeat is due.
 const BUSY_PERIODS: u32 = 4;
 const STALLED_PERIODS: u32 = 10;
+/// In election timeouts, beyond the heartbeat or two before a long turn is noticed. After more, an election may be under way.
+const HARMLESS_SILENCE: f64 = 0.6;
 
 static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
 
@@ -44,28 +50,59 @@ static WATCHED: parking_lot::Mutex<Vec<Watched>> = parking_lot::Mutex::new(Vec::
 struct Watchdog {
     /// The node's own, and those that it has lent to the `link_thread`.
     links: [Arc<Mutex<Links>>; 2],
+    pulse: Pulse,
+    election_timeout: Duration,
+    long_turn: Option<LongTurn>,
+    /// Those that may yet be acquitted.
+    suspects: Vec<Requester>,
+    /// Another thread logs for this one, which must not wait for the disk.
+    logger: mpsc::Sender<LogLine>,
 }
+
+type LogLine = Box<dyn FnOnce() + Send>;
 
 struct Watched {
     activity: Activity,
     id: Pid,
     thread: Option<Task>,
-    /// The job that was running at the last look, and what had been used when it was first seen.
-    seen: Option<(u64, Usage)>,
+    odometer: Odometer,
+    /// The job that was running at the last look.
+    seen: Option<Sighting>,
     reported: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
+struct Sighting {
+    serial: u64,
+    is_request: bool,
+    first: Usage,
+    /// When it was last seen to have done counted work.
+    counted: Usage,
+    last: Usage,
+}
+
+#[derive(Clone, Copy)]
 struct Usage {
+    at: Instant,
     processor_time: Duration,
+    /// The part of that outside the kernel.
+    computed: Duration,
+    odometer: u64,
     resident_bytes: u64,
 }
 
 /// Watches the calling thread.
-pub(super) fn start(activity: Activity, links: [Arc<Mutex<Links>>; 2]) -> std::io::Result<()> {
+pub(super) fn start(
+    activity: Activity,
+    links: [Arc<Mutex<Links>>; 2],
+    pulse: Pulse,
+    election_timeout: Duration,
+) -> std::io::Result<()> {
     watch(activity);
     last_words::reserve()?;
-    let watchdog = Watchdog { links };
+    let (logger, lines) = mpsc::channel::<LogLine>();
+    process::spawn("watchdog-log", move || lines.into_iter().for_each(|log| log()))?;
+    let mut watchdog = Watchdog { links, pulse, election_timeout, long_turn: None, suspects: Vec::new(), logger };
     process::spawn("watchdog", move || {
         loop {
             sleep(PERIOD);
@@ -80,7 +117,14 @@ pub(super) fn watch(activity: Activity) {
     let thread = Process::myself().and_then(|process| process.task_from_tid(id.as_raw_nonzero().get()));
     let thread = thread.inspect_err(|error| tracing::warn!(%error, "cannot watch for requests that never end")).ok();
     last_words::watch();
-    WATCHED.lock().push(Watched { activity, id, thread, seen: None, reported: None });
+    WATCHED.lock().push(Watched {
+        activity,
+        id,
+        thread,
+        odometer: Odometer::of_this_thread(),
+        seen: None,
+        reported: None,
+    });
 }
 
 /// The core's thread calls this at each turn of its loop.
@@ -94,34 +138,75 @@ pub(super) fn is_busy() -> bool {
 }
 
 impl Watchdog {
-    fn look(&self) {
+    fn look(&mut self) {
         let (crashing, mut threads) = (last_words::awaited_by(), WATCHED.lock());
+        let was_clear = threads.iter().all(Watched::is_clear);
         for watched in threads.iter_mut() {
-            if let Some(job) = watched.activity.current().filter(|job| watched.reported != Some(job.serial))
-                && let Some(complaint) = watched.complaint_about(&job, crashing == Some(watched.id))
+            if let Some(job) = watched.follow_job().filter(|job| watched.reported != Some(job.serial))
+                && let Some(complaint) = watched.complaint(crashing == Some(watched.id))
             {
                 watched.reported = Some(job.serial);
-                self.report(&job, complaint);
+                self.report(job, complaint);
             }
         }
         let periods = PERIODS_SINCE_TURN.fetch_add(1, Relaxed) + 1;
         if periods == STALLED_PERIODS {
-            threads[0].report_stall();
+            self.log(threads[0].describe_stall());
+        }
+        let is_late = periods >= BUSY_PERIODS || periods > 1 && self.pulse.is_heartbeat_overdue();
+        // One look sooner than it is wanted, so as to have something to compare with.
+        if periods + 1 < BUSY_PERIODS && !is_late {
+            self.long_turn = None;
+        } else if crashing.is_none() {
+            self.keep_pulse(&threads);
+        }
+        if periods == 1 && was_clear && threads.iter().all(Watched::is_clear) {
+            self.acquit();
         }
         if crashing.is_some() {
             if self.lock_links().map(|mut links| links.flush_blindly()) == [true; 2] {
                 last_words::note_spoken();
             }
-        } else if periods >= BUSY_PERIODS {
+        } else if is_late {
             self.tell_routers(NodeMessage::Busy);
         }
     }
 
-    fn report(&self, job: &Job, complaint: &str) {
+    fn keep_pulse(&mut self, threads: &[Watched]) {
+        let now = Instant::now();
+        let processor_time = threads.iter().filter_map(Watched::usage).map(|usage| usage.processor_time).sum();
+        let is_running_away =
+            threads.iter().filter_map(|it| it.seen).any(|job| job.is_running_away(self.election_timeout));
+        let turn = self.long_turn.get_or_insert_with(|| LongTurn::new(now, processor_time, self.election_timeout));
+        if turn.poll_repeat(now, processor_time, is_running_away) {
+            self.pulse.repeat(&mut lock(&self.links[0]));
+        }
+        if turn.silence(now) > self.election_timeout.mul_f64(HARMLESS_SILENCE) {
+            self.suspects.clear();
+        }
+    }
+
+    /// Once the node's thread has turned after their work ended.
+    fn acquit(&mut self) {
+        for Requester { id, term } in std::mem::take(&mut self.suspects) {
+            if VersionGate::ACQUITTALS.is_open_at(lock(&self.links[0]).required_format()) {
+                self.tell_routers(NodeMessage::Acquitted { id, term });
+                self.log(Box::new(|| tracing::info!("the request that was suspected has done no harm")));
+            }
+        }
+    }
+
+    fn log(&self, line: LogLine) {
+        if last_words::awaited_by().is_some() { line() } else { _ = self.logger.send(line) }
+    }
+
+    fn report(&mut self, job: Job, complaint: &'static str) {
         if let Some(Requester { id, term }) = job.requester {
             self.tell_routers(NodeMessage::Suspect { id, term });
+            self.suspects.retain(|suspect| suspect.id != id);
+            self.suspects.extend(job.requester);
         }
-        tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}");
+        self.log(Box::new(move || tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}")));
     }
 
     fn tell_routers(&self, message: NodeMessage) {
@@ -138,23 +223,57 @@ impl Watchdog {
     }
 }
 
+impl Sighting {
+    fn is_running_away(&self, election_timeout: Duration) -> bool {
+        let uncounted = self.last.computed.saturating_sub(self.counted.computed);
+        self.is_request && uncounted >= pulse::UNCOUNTED_IN_REQUEST_MAX
+            || pulse::is_running_away(uncounted, self.last.at - self.counted.at, election_timeout)
+    }
+}
+
 impl Watched {
     /// The kernel's state letter tells a thread that wants a processor (R) from one that waits for a disk (D).
-    fn report_stall(&self) {
+    fn describe_stall(&self) -> LogLine {
         let state = self.thread.as_ref().and_then(|thread| thread.stat().ok()).map(|stat| stat.state.to_string());
         let work = self.activity.current().map(|job| job.kind);
-        tracing::warn!(state, work, "the node's thread has not turned for half a second");
+        Box::new(move || tracing::warn!(state, work, "the node's thread has not turned for half a second"))
     }
 
-    fn complaint_about(&mut self, job: &Job, is_crashing: bool) -> Option<&'static str> {
+    /// Whether, at the last look, it was not in a job that has been reported.
+    fn is_clear(&self) -> bool {
+        self.seen.is_none_or(|seen| self.reported != Some(seen.serial))
+    }
+
+    fn usage(&self) -> Option<Usage> {
+        let stat = self.thread.as_ref()?.stat().ok()?;
+        let time = |ticks| Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
+        Some(Usage {
+            at: Instant::now(),
+            processor_time: time(stat.utime + stat.stime),
+            computed: time(stat.utime),
+            odometer: self.odometer.read(),
+            resident_bytes: stat.rss * procfs::page_size(),
+        })
+    }
+
+    /// Notes what the job that is running has used, and returns it.
+    fn follow_job(&mut self) -> Option<Job> {
+        let (seen, job) = (self.seen.take(), self.activity.current()?);
+        self.seen = self.usage().map(|last| match seen.filter(|seen| seen.serial == job.serial) {
+            Some(seen) if seen.last.odometer == last.odometer => Sighting { last, ..seen },
+            Some(seen) => Sighting { counted: last, last, ..seen },
+            None => {
+                Sighting { serial: job.serial, is_request: job.requester.is_some(), first: last, counted: last, last }
+            }
+        });
+        Some(job)
+    }
+
+    fn complaint(&self, is_crashing: bool) -> Option<&'static str> {
         if is_crashing {
             return Some("the node is crashing in the middle of this work");
         }
-        let stat = self.thread.as_ref()?.stat().ok()?;
-        let processor_time = Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second());
-        let now = Usage { processor_time, resident_bytes: stat.rss * procfs::page_size() };
-        self.seen.take_if(|(serial, _)| *serial != job.serial);
-        let (_, first) = *self.seen.get_or_insert((job.serial, now));
+        let Sighting { first, last: now, .. } = self.seen?;
         if now.resident_bytes >= first.resident_bytes + GROWTH_BYTES_MAX {
             return Some("this work is filling the primary's memory");
         }

@@ -100,7 +100,7 @@ impl EventLoop {
                     self.core.handle_link_up(now, node);
                 }
                 LinkEvent::Message(bytes) => {
-                    let message = NodeMessage::decode(bytes).map_err(net::invalid)?;
+                    let message = NodeMessage::decode(&bytes).map_err(net::invalid)?;
                     // Or, after a pause, a date that has just been read would make its sender's clock seem ahead.
                     if matches!(message, NodeMessage::Date(_) | NodeMessage::Relayed { .. }) {
                         now = self.clocks.read().1;

@@ -185,6 +185,10 @@ impl Scheduler {
         self.routers.close(link)
     }
 
+    pub(crate) fn excuse_silent_links(&mut self, now: Instant, excused: Duration) {
+        self.routers.excuse_silence(now, excused)
+    }
+
     pub(crate) fn close_silent_links(&mut self, now: Instant, silence_max: Duration) {
         self.routers.close_silent(now, silence_max)
     }

@@ -44,6 +44,10 @@ impl Routers {
         self.links.remove(&link);
     }
 
+    pub(crate) fn excuse_silence(&mut self, now: Instant, excused: Duration) {
+        self.links.values_mut().for_each(|link| link.heard = now.min(link.heard + excused));
+    }
+
     pub(crate) fn close_silent(&mut self, now: Instant, silence_max: Duration) {
         self.links.retain(|_, link| now - link.heard < silence_max);
     }

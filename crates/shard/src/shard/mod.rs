@@ -86,6 +86,11 @@ impl Shard {
         })
     }
 
+    /// For a time in which the node has read nothing, so that routers keep their transactions.
+    pub fn excuse_routers_silence(&mut self, now: Instant, excused: std::time::Duration) {
+        self.scheduler.excuse_silent_links(now, excused);
+    }
+
     /// While set, ordinary statements fail. Decisions still go through, so that no lock is stranded.
     pub fn set_disk_full(&mut self, full: bool) {
         self.env.set_disk_full(full);

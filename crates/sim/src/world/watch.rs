@@ -151,7 +151,10 @@ impl World {
                 BackupPage::Unavailable => (None, Some(Path::BackupUnavailable)),
             },
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
-            NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
+            NodeMessage::Suspect { .. }
+            | NodeMessage::Acquitted { .. }
+            | NodeMessage::Busy
+            | NodeMessage::Relayed { .. } => (None, None),
             NodeMessage::Membership(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {
                 (None, None)
             }

@@ -20,6 +20,7 @@ pub(super) struct Flights {
     writes: BTreeSet<(Attempt, RequestId)>,
     /// With the term whose primary said that the request was stopping it.
     suspects: BTreeMap<(GroupId, RequestId), Term>,
+    acquitted: BTreeSet<RequestId>,
 }
 
 impl Flights {
@@ -36,6 +37,7 @@ impl Flights {
         self.by_group.remove(&(flight.group, id));
         self.reads -= usize::from(flight.is_read());
         self.suspects.remove(&(flight.group, id));
+        self.acquitted.remove(&id);
         if let Some(attempt) = flight.writer() {
             self.writes.remove(&(attempt, id));
         }
@@ -90,6 +92,17 @@ impl Flights {
         if self.by_group.contains(&(group, id)) {
             self.suspects.entry((group, id)).or_insert(term);
         }
+    }
+
+    pub(super) fn acquit(&mut self, group: GroupId, id: RequestId, term: Term) {
+        if self.suspects.get(&(group, id)) == Some(&term) {
+            self.suspects.remove(&(group, id));
+            self.acquitted.insert(id);
+        }
+    }
+
+    pub(super) fn was_acquitted(&self, id: RequestId) -> bool {
+        self.acquitted.contains(&id)
     }
 
     pub(super) fn suspected_before(&self, group: GroupId, term: Term) -> Vec<RequestId> {

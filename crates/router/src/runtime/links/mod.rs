@@ -4,7 +4,7 @@
 //! and at most once in `SWEEP_GAP`. A request waits as long as its primary answers pings, since it may be queued for a
 //! lock, and for `election_wait` when none does, unless this router is cut off and another may do better.
 //!
-//! The exception is a request that its primary has named as a suspect, which never goes to a later primary.
+//! The exception is a request that its primary has named as a suspect, and not acquitted. That never goes to a later primary.
 
 mod backup_reads;
 mod flight;
@@ -245,9 +245,17 @@ impl Links {
     }
 
     pub(crate) fn handle_suspect(&mut self, from: NodeId, id: RequestId, term: Term) {
+        // Each member passes the word on, and a slow one's copy may come after both the acquittal and an election.
+        if self.flights.was_acquitted(id) && self.groups.get(&from.group).is_some_and(|group| group.term > term) {
+            return;
+        }
         self.backup_reads.suspect(from, id);
         self.flights.suspect(from.group, id, term);
         self.fail_suspects(from.group);
+    }
+
+    pub(crate) fn handle_acquittal(&mut self, from: NodeId, id: RequestId, term: Term) {
+        self.flights.acquit(from.group, id, term);
     }
 
     /// Those whose primary has been replaced.
