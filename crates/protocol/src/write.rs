@@ -118,7 +118,7 @@ pub enum Change {
     /// earlier copy has left one. It is not sent in transactions.
     Fail(Error),
     /// `{_id}`, which the transaction is about to insert in another group. It waits, conflicts or finds a duplicate as that
-    /// insert would here, and keeps the lock, but stores nothing.
+    /// insert would here, and keeps the lock, but stores nothing. An `_id` that is an array names a lock and no more.
     Reserve(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// Matches nothing, unless an earlier copy has left a receipt. It is not sent in transactions.
     Miss,

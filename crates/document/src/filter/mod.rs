@@ -193,9 +193,21 @@ impl Filter {
         }
     }
 
-    /// The value that every match must equal at that path, by the simple collation.
+    /// The value that every match must equal at that path, by the simple collation. It is for finding where matches are stored.
+    /// To know whether a client has given a key, ask `given`.
     pub fn equality(&self, path: &str) -> Option<RawBsonRef<'_>> {
         self.equal_value(path)?.as_raw()
+    }
+
+    /// The value that every match must equal at that path, by the filter's own collation. It may be a part of a subdocument that is given.
+    pub fn given(&self, wanted: &str) -> Option<RawBsonRef<'_>> {
+        self.equalities().find_map(|(path, value)| match crate::path::beneath(wanted, path) {
+            Some(rest) => {
+                let part = rest.split('.').try_fold(value.as_raw()?, |it, name| crate::field(it.as_document()?, name));
+                Some(part.unwrap_or(RawBsonRef::Null))
+            }
+            None => value.as_raw().filter(|_| path == wanted),
+        })
     }
 
     /// Whether every match must pass a test of its `_id`, or of a part of that.

@@ -21,6 +21,7 @@ mod rekey;
 mod rivals;
 mod search;
 mod send;
+mod turns;
 mod verdicts;
 mod withheld;
 

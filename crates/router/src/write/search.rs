@@ -22,6 +22,7 @@ use waybill_protocol::{
 use super::losses::{Losses, Seniority};
 use super::op::{Applied, WriteOp, id_of};
 use super::send::{LentId, Round};
+use super::turns::must_search_again;
 use crate::commit::Abort;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::{Operation, Scope};
@@ -212,7 +213,7 @@ impl Operation {
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.write_options.unvalidated = self.write_options.unvalidated;
         let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
-        let absence = absence.filter(|filter| write.is_upsert() && may_race_in_one_group(route, filter));
+        let absence = absence.filter(|filter| write.is_upsert() && must_search_again(route, filter));
         let written = inner.write_found(route, write, found, absence).await;
         let is_an_answer = match &written {
             Ok(result) => result.is_some(),
@@ -347,12 +348,9 @@ impl Operation {
         let group = route.owner(trusted(&document))?;
         if let Some(query) = write.query()
             && let filter = Filter::parse(trusted(&query.filter))?
-            && filter.constrains_id()
+            && let Some(failed) = self.reserve(route, &filter, &document, group).await?
         {
-            let searched = route.targets_of(&filter);
-            if let Some(failed) = self.reserve(route, &id_of(&document)?, &searched, group).await? {
-                return Ok(Some((Some(group), failed)));
-            }
+            return Ok(Some((Some(group), failed)));
         }
         let change = match absence {
             Some(filter) => Change::InsertUnmatched { document, filter: filter.clone() },
@@ -362,36 +360,6 @@ impl Operation {
             StatementResult::Done { .. } => Ok(Some((Some(group), upserted))),
             failed => Ok(Some((Some(group), failed))),
         }
-    }
-
-    /// Before an upsert by `_id` inserts at `owner`, locks that `_id` in the other groups that it searched, so that a rival
-    /// which chose another shard key conflicts with it. Returns the result of a group that refused.
-    async fn reserve(
-        &mut self,
-        route: &Arc<Route>,
-        id: &Document,
-        searched: &[GroupId],
-        owner: GroupId,
-    ) -> Result<Option<StatementResult>, Fault> {
-        let Some((first, rest)) = searched.split_first().filter(|_| searched != [owner]) else { return Ok(None) };
-        // Rivals queue at the first group, and so do not deadlock in the others.
-        for groups in [vec![*first], rest.iter().copied().filter(|&group| group != owner).collect()] {
-            let mut round = Round::default();
-            for group in groups {
-                round.push(group, Statement { number: 0, change: Change::Reserve(id.clone()) }, id.len());
-            }
-            if round.is_empty() {
-                break;
-            }
-            let runs = self.send_round(route, round, None, true).await?;
-            let mut results = runs.iter().flat_map(|run| run.results.iter().flatten());
-            if let Some(failed) = results.find(|result| matches!(result, StatementResult::Failed(_))) {
-                return Ok(Some(failed.clone()));
-            } else if runs.iter().any(|run| run.results.is_none()) {
-                return Err(Fault::Moved);
-            }
-        }
-        Ok(None)
     }
 
     async fn recall(&self, home: Home<'_>) -> Result<Option<StatementResult>, Fault> {
@@ -416,11 +384,6 @@ impl Operation {
         let run = self.worker.operation(Scope::Plain).send_round(route, round, Some(id), true).await?.pop();
         Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
     }
-}
-
-/// Whether an upsert's rivals all insert in one group, and no `_id` or unique key would make them meet there.
-fn may_race_in_one_group(route: &Route, filter: &Document) -> bool {
-    matches!(route.pinned_owner(trusted(filter)), Ok(Some(_))) && !route.names_one_document(trusted(filter))
 }
 
 fn besieged() -> Cause {

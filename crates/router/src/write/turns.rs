@@ -1,0 +1,92 @@
+//! How racing upserts that were searched for come to meet, so that only one inserts.
+//!
+//! Invariant: of two that give the same whole shard key or `_id`, by whatever collation applies, one waits for the other.
+//!
+//! Rivals that insert in one group meet there; see `Change::InsertUnmatched`. Those that give an `_id` also lock it in the other groups.
+//! But under a collation they may spell the key differently, and so agree on neither a group nor a lock. They first lock a *turn*:
+//! an `_id` that no document can have, made from the key as the collation sees it.
+
+use std::sync::Arc;
+
+use bson::spec::BinarySubtype;
+use bson::{RawBinaryRef, RawBsonRef, rawdoc};
+use waybill_catalog::Route;
+use waybill_document::{Collation, Filter, field, key, trusted};
+use waybill_protocol::{Change, Document, GroupId, Statement, StatementResult};
+
+use super::op::id_of;
+use super::send::Round;
+use crate::error::{Cause, Fault};
+use crate::operation::Operation;
+
+impl Operation {
+    /// Before an upsert inserts at `owner`, takes its locks in the groups that it searched. Returns the result of a group that refused.
+    pub(super) async fn reserve(
+        &mut self,
+        route: &Arc<Route>,
+        filter: &Filter,
+        document: &Document,
+        owner: GroupId,
+    ) -> Result<Option<StatementResult>, Fault> {
+        let searched = route.targets_of(filter);
+        let Some((first, rest)) = searched.split_first().filter(|_| searched[..] != [owner]) else { return Ok(None) };
+        let id = filter.constrains_id().then(|| id_of(document)).transpose()?;
+        let turns = turns(route, filter, id.as_ref())?;
+        // Rivals queue at the first group, and so do not deadlock in the others.
+        for groups in [std::slice::from_ref(first), rest] {
+            let mut round = Round::default();
+            for &group in groups {
+                let names = turns.iter().chain(id.iter().filter(|_| group == *first || group != owner));
+                for (number, name) in (0..).zip(names) {
+                    round.push(group, Statement { number, change: Change::Reserve(name.clone()) }, name.len());
+                }
+            }
+            if round.is_empty() {
+                break;
+            }
+            let runs = self.send_round(route, round, None, true).await?;
+            let mut results = runs.iter().flat_map(|run| run.results.iter().flatten());
+            if let Some(failed) = results.find(|result| matches!(result, StatementResult::Failed(_))) {
+                return Ok(Some(failed.clone()));
+            } else if runs.iter().any(|run| run.results.is_none()) {
+                return Err(Fault::Moved);
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether an upsert must search again once it has its locks: it gives a key, but a rival's document would be no duplicate.
+pub(super) fn must_search_again(route: &Route, text: &Document) -> bool {
+    let gives_key = |filter: Filter| {
+        route.shard_key().is_none_or(|key| key.paths().all(|path| filter.given(path).is_some()))
+            || filter.given("_id").is_some() && filter.equality("_id").is_none()
+    };
+    !route.names_one_document(trusted(text)) && Filter::parse(trusted(text)).is_ok_and(gives_key)
+}
+
+fn turns(route: &Route, filter: &Filter, id: Option<&Document>) -> Result<Vec<Document>, Cause> {
+    let shard_key: Option<Vec<_>> =
+        route.shard_key().and_then(|key| key.paths().map(|path| filter.given(path)).collect());
+    let id = Vec::from_iter(id.and_then(|id| field(trusted(id), "_id")));
+    let mut turns = Vec::from_iter(turn(filter.collation(), &shard_key.unwrap_or_default())?);
+    for collation in [filter.collation(), route.binding().collation()] {
+        turns.extend(turn(collation, &id)?);
+    }
+    turns.dedup();
+    Ok(turns)
+}
+
+/// As `{_id}`. A key that has only one spelling needs none.
+fn turn(collation: Collation, values: &[RawBsonRef]) -> Result<Option<Document>, Cause> {
+    let encoded = |collation: Collation| {
+        let mut key = Vec::new();
+        values.iter().try_for_each(|value| collation.encode(*value, &mut key)).map(|()| key)
+    };
+    let bytes = &encoded(collation)?;
+    if *bytes == encoded(Collation::SIMPLE)? {
+        return Ok(None);
+    }
+    let hash = key::hash_scalar(RawBsonRef::Binary(RawBinaryRef { subtype: BinarySubtype::Generic, bytes }));
+    Ok(Some(rawdoc! { "_id": [hash] }.into_bytes().into()))
+}
