@@ -95,6 +95,15 @@ impl Validator {
         Ok(Cow::Owned(Self { rule, may_name_now: false, ..*self }))
     }
 
+    /// Whether it applies to a write, which may have `bypassDocumentValidation`. A time series' date is no rule of the user's.
+    pub fn binds(&self, is_bypassed: bool) -> bool {
+        !is_bypassed || self.is_of_series
+    }
+
+    pub fn is_of_series(&self) -> bool {
+        self.is_of_series
+    }
+
     pub fn only_warns(&self) -> bool {
         self.only_warns
     }

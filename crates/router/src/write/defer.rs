@@ -28,7 +28,8 @@ impl Operation {
         if !route.names_one_document(trusted(&query.filter)) {
             return None;
         }
-        let filter = Filter::parse(trusted(&query.filter)).ok()?;
+        // Only a group knows what `$text` and `$near` mean, and whether it has their index.
+        let filter = Filter::parse(trusted(&query.filter)).ok().filter(Filter::is_plain)?;
         let (place, copy) = copies.find(|(_, copy)| filter.matches(trusted(&copy.body)) == Ok(true))?;
         if round.has(copy.group) {
             return None;
@@ -76,7 +77,7 @@ impl Operation {
         if !route.postings(new, &meter).eq(route.postings(old, &meter)) || is_too_costly() {
             return Some(false);
         }
-        let validator = constraints.validator.as_ref().filter(|_| !self.write_options.unvalidated);
+        let validator = constraints.validator.as_ref().filter(|it| it.binds(self.write_options.unvalidated));
         validator.map_or(Some(true), |validator| validator.at(self.time()).ok()?.allows(Some(old), new).ok())
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct CollectionState {
     pub(crate) orphan_ranges: OrphanRanges,
     pub(crate) cap: Option<Cap>,
     is_restoring: bool,
-    pub(crate) validator: Option<Arc<Validator>>,
+    validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
     /// Rises with any change that a search could notice, and so not with each step of a migration.
@@ -167,6 +167,10 @@ impl CollectionState {
 
     pub(crate) fn global_index_stored_as(&self, id: IndexId) -> Option<&GlobalIndex> {
         self.definition.global_indexes.iter().find(|global| global.stored_as == id)
+    }
+
+    pub(crate) fn validator_for(&self, is_bypassed: bool) -> Option<&Validator> {
+        self.validator.as_deref().filter(|validator| validator.binds(is_bypassed))
     }
 
     /// Compiles the partial indexes' filters, and the validator if it is wanted. Each may take a whole budget, so this

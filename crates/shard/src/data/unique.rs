@@ -21,11 +21,13 @@ pub(crate) struct KeyHolder {
 }
 
 /// Looks for another document with this entry's key, in the latest state with a transaction's own writes on top.
+/// It passes over any that does not count.
 pub(crate) fn other_holder(
     view: View<'_>,
     entry: &EntryKey,
     own: Option<&Writes>,
     snapshot: Timestamp,
+    mut counts: impl FnMut(&DocumentKey) -> Result<bool>,
 ) -> Result<KeyHolder> {
     let start = entry.shared_prefix();
     let end = prefix_end(&start);
@@ -35,7 +37,7 @@ pub(crate) fn other_holder(
     let mut holder = KeyHolder { document: None, released_at: Timestamp::ZERO, dead_entries_passed: 0 };
     // The transaction may have passed the key through any number of its documents.
     for other in own.into_iter().flat_map(|own| own.entries.range::<[u8], _>(bounds)).filter(|it| *it != entry) {
-        if own_change(other) == Some(true) {
+        if own_change(other) == Some(true) && counts(&other.document())? {
             holder.document = Some(other.document());
             break;
         }
@@ -58,6 +60,7 @@ pub(crate) fn other_holder(
                 died = Some((time, reveal_after));
             }
             _ if other == *entry || own_change(&other) == Some(false) => {}
+            _ if !counts(&other.document())? => holder.dead_entries_passed += 1,
             IndexEntry::Live | IndexEntry::LiveSince(_) => holder.document = Some(other.document()),
         }
         scan.pass(other.bytes(), died);

@@ -14,8 +14,9 @@ use waybill_document::{Cap, Code, Origin, WorkMeter, trusted};
 use waybill_protocol::{Change, Document, Query, StatementResult, Target, Timestamp};
 
 use super::read::id_of;
+use super::rules::checked_edit;
 use super::share::execute_alone;
-use super::statement::{checked_edit, ready_search};
+use super::statement::ready_search;
 use crate::base::halt::{Result, fail};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{Progress, Rank, Sweep, Wait};

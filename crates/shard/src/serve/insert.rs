@@ -1,20 +1,20 @@
 //! Finding a place for a new document, among its twins and the orphans that have its `_id`.
 
-use waybill_document::{Code, Origin, trusted};
-use waybill_protocol::{Change, Document, Timestamp};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, Timestamp};
 
 use crate::base::halt::{Halt, Result, fail};
-use crate::base::keys::DocumentKey;
-use crate::base::wait::Wait;
+use crate::base::keys::{DocumentKey, EntryKey};
+use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::documents::Version;
-use crate::data::edit::{Edit, key_of};
+use crate::data::edit::{Edit, index_keys, key_of};
 use crate::data::twins::{listed_places, next_place_in_use};
 use crate::env::Env;
 use crate::env::budget::rows_in;
 use crate::log::Log;
-use crate::serve::statement;
+use crate::serve::rules::{Provenance, Validated, check_unique, checked_edit};
 use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed, done};
 
@@ -27,11 +27,10 @@ const PASSED_TWINS_ROWS_MAX: usize = 8192;
 /// Nor is one that has arrived since a transaction's snapshot: it may be what that deleted in the donor. And a
 /// transaction may not write over one that has left since, which its own reads must still find here.
 fn is_taken(env: &Env, context: Context<'_>, latest: &Version) -> Result<bool> {
-    let has_moved = |body: &Document| {
-        context.attempt.is_some() && context.collection.has_moved_under(&Change::Insert(body.clone()), context.snapshot)
-    };
     match &latest.body {
-        Some(body) if context.collection.is_arriving(body) || has_moved(body) => Err(await_migration(env, context)),
+        Some(body) if context.collection.is_arriving(body) || context.has_moved(body) => {
+            Err(await_migration(env, context))
+        }
         body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
     }
 }
@@ -60,6 +59,16 @@ pub(super) fn reserve(
     {
         return Err(duplicate_id(&collection, id).into());
     }
+    if let Some(index) = collection.indexes.iter().find(|index| index.spec.is_collated_id())
+        // A router's turn is an array, which no `_id` is.
+        && trusted(id).get_array("_id").is_err()
+    {
+        for key in index_keys(index, &first, id)?.keys.iter() {
+            let entry = EntryKey::new(index.id, key, &first);
+            txns.locks().check_free(LockKey::unique(&entry), context.attempt)?;
+            check_unique(env, log, data, txns, context, Provenance::Written, id, [&entry].into_iter())?;
+        }
+    }
     Ok(Executed { result: done(true, false, None), edit: None, unchanged: Some(first) })
 }
 
@@ -70,11 +79,9 @@ pub(super) fn insert(
     txns: &mut Transactions,
     context: Context<'_>,
     first: &DocumentKey,
-    document: Document,
-    may_be_twin: bool,
+    new: Validated,
 ) -> Result<Edit> {
-    context.validate(None, &document, env.date())?;
-    let origin = if may_be_twin { Origin::Restored } else { Origin::Written };
+    let (document, may_be_twin) = (new.body().clone(), new.may_be_twin());
     // An earlier statement of the same batch may have made a twin.
     let collection = data.collections().known(first.collection()).unwrap_or(context.collection).clone();
     let is_duplicate =
@@ -103,10 +110,10 @@ pub(super) fn insert(
             let place = places.vacant_beside(view, &own)?;
             let before = txns.claim(env, log, data, context, &place)?;
             data.note_place(env, log, first, &place);
-            return statement::checked_edit_as(env, log, data, txns, origin, context, place, before, Some(document));
+            return checked_edit(env, log, data, txns, context, place, before, Some(new));
         }
     }
-    statement::checked_edit_as(env, log, data, txns, origin, context, first.clone(), before, Some(document))
+    checked_edit(env, log, data, txns, context, first.clone(), before, Some(new))
 }
 
 /// It stops at the first that it finds, and so passes only orphans and what the transaction has deleted.

@@ -15,6 +15,7 @@ use crate::env::Env;
 use crate::env::budget::ROWS_PER_STATEMENT;
 use crate::log::Log;
 use crate::serve::read;
+use crate::serve::rules::{Provenance, Validated, checked_edit};
 use crate::serve::statement::{self, changes_shard_key};
 use crate::txn::Transactions;
 use crate::txn::context::{Context, done};
@@ -173,7 +174,8 @@ fn overwrite(
     let context = Context {
         store,
         collection: &collection,
-        validator: None,
+        // Only its router knows whether the client bypassed validation, and has checked it if not.
+        validator: collection.validator_for(true),
         explains: false,
         may_use_reserve: false,
         attempt: Some(attempt),
@@ -193,7 +195,8 @@ fn overwrite(
     txns.keep_lock(env, attempt, &key);
     env.counters_mut().deferred_writes += 1;
     if old != *new {
-        let mut edit = statement::checked_edit(env, log, data, txns, context, key, before, Some(new.clone()))?;
+        let new = Validated::new(env, context, Provenance::Written, Some(&old), new.clone())?;
+        let mut edit = checked_edit(env, log, data, txns, context, key, before, Some(new))?;
         edit.is_replacement = write.is_replacement && data.changes().is_recording();
         txns.add_deferred(attempt, &collection, edit)?;
     }

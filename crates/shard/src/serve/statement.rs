@@ -5,34 +5,27 @@ use std::cell::OnceCell;
 use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
-use waybill_document::{
-    Cap, Code, Error, Filter, MetaField, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as,
-    trusted,
-};
+use waybill_document::{Cap, Code, Error, Filter, MetaField, Update, UpdateContext, WorkMeter, check_stored, trusted};
 use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
 
-use crate::base::halt::{Result, conflict, disk_full, fail};
+use crate::base::halt::{Result, disk_full, fail};
 use crate::base::keys::DocumentKey;
-use crate::base::wait::{LockKey, Wait};
+use crate::base::wait::Wait;
 use crate::data::Data;
-use crate::data::collections::{CollectionState, Index};
+use crate::data::collections::CollectionState;
 use crate::data::document_incarnation::DocumentIncarnationTest;
-use crate::data::documents::Version;
 use crate::data::draft::Draft;
 use crate::data::edit::{Edit, key_of};
 use crate::data::scan::{Searched, Visit};
 use crate::data::search::Search;
-use crate::data::unique::other_holder;
 use crate::env::Env;
-use crate::env::budget::{KEYS_PER_ROW, ROWS_PER_STATEMENT, rows_in};
+use crate::env::budget::ROWS_PER_STATEMENT;
 use crate::log::Log;
 use crate::serve::insert;
 use crate::serve::read::id_of;
+use crate::serve::rules::{Provenance, Validated, checked_edit};
 use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed, done, update_context};
-
-/// How many one statement may pass in checking its unique keys, which it cannot do in slices.
-const DEAD_ENTRIES_MAX: usize = 150_000;
 
 enum Located {
     Found(DocumentKey, Document),
@@ -76,16 +69,8 @@ fn execute_metered(
                 txns.await_upserts(context.collection.id(), &filter)?;
             }
             let first = key_of(context.collection, document)?;
-            let edit = insert::insert(
-                env,
-                log,
-                data,
-                txns,
-                context,
-                &first,
-                document.clone(),
-                matches!(change, Change::InsertTwin(_)),
-            )?;
+            let validated = Validated::new(env, context, Provenance::of(change, context), None, document.clone())?;
+            let edit = insert::insert(env, log, data, txns, context, &first, validated)?;
             // Every insert of this `_id` claims its first place, so a lock on that makes them take turns.
             let unchanged = Some(first).filter(|first| *first != edit.key);
             return Ok(Executed { result: done(true, true, None), edit: Some(edit), unchanged });
@@ -135,16 +120,19 @@ fn execute_metered(
             let image =
                 image.map(|image| measured(&old, if image == Image::Before { &old } else { &new })).transpose()?;
             let edit = if modified {
-                context.validate(Some(&old), &new, env.date())?;
+                let validated = Validated::new(env, context, Provenance::Written, Some(&old), new.clone())?;
                 meter.check()?;
                 if !is_drafted && changes_shard_key(context.collection, &old, &new)? {
-                    // It will arrive as a twin may, under the looser limit of a restore.
+                    // A group of format 30 would take it under the looser limit of a restore.
                     check_stored(trusted(&new), None)?;
                     let deletion = checked_edit(env, log, data, txns, context, key, before, None)?;
                     return Ok(depart(context, new, done(true, true, image), Some(deletion)));
                 }
                 let is_replacement = parsed().is_some_and(Update::is_replacement) && data.changes().is_recording();
-                Some(Edit { is_replacement, ..checked_edit(env, log, data, txns, context, key, before, Some(new))? })
+                Some(Edit {
+                    is_replacement,
+                    ..checked_edit(env, log, data, txns, context, key, before, Some(validated))?
+                })
             } else {
                 unchanged = Some(key);
                 None
@@ -169,13 +157,14 @@ fn execute_metered(
             let image = (*image == Some(Image::After)).then(|| new.clone());
             let result =
                 StatementResult::Done { matched: false, modified: false, upserted_id: Some(id_of(&new)), image };
-            if !is_routed_here(context.collection, &search.filter, &new)? {
-                context.validate(None, &new, env.date())?;
+            let stays = is_routed_here(context.collection, &search.filter, &new)?;
+            let validated = Validated::new(env, context, Provenance::Written, None, new.clone())?;
+            if !stays {
                 return Ok(depart(context, new, result, None));
             }
             (
                 result,
-                Some(insert::insert(env, log, data, txns, context, &key_of(context.collection, &new)?, new, false)?),
+                Some(insert::insert(env, log, data, txns, context, &key_of(context.collection, &new)?, validated)?),
             )
         }
         (Located::Nothing, ..) => (done(false, false, None), None),
@@ -291,98 +280,6 @@ pub(super) fn run_search(
     data.note_index_use(search);
     txns.check_unshared(env, &searched)?;
     Ok(searched)
-}
-
-pub(super) fn checked_edit(
-    env: &mut Env,
-    log: &mut Log,
-    data: &mut Data,
-    txns: &Transactions,
-    context: Context<'_>,
-    key: DocumentKey,
-    before: Version,
-    after: Option<Document>,
-) -> Result<Edit> {
-    checked_edit_as(env, log, data, txns, Origin::Written, context, key, before, after)
-}
-
-/// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one
-/// comes through here.
-pub(super) fn checked_edit_as(
-    env: &mut Env,
-    log: &mut Log,
-    data: &mut Data,
-    txns: &Transactions,
-    origin: Origin,
-    context: Context<'_>,
-    key: DocumentKey,
-    before: Version,
-    after: Option<Document>,
-) -> Result<Edit> {
-    let after = match after {
-        Some(after) if context.collection.cap.is_some() => {
-            Some(super::capped::positioned(env, log, data, txns, origin, context, &before, &after)?)
-        }
-        after => after,
-    };
-    let draft = context.draft.filter(|_| matches!(origin, Origin::Written));
-    let edit = match draft.and_then(|draft| draft.take_edit(context.collection, &key, &before, after.as_ref())) {
-        Some((edit, rows)) => {
-            env.charge(rows);
-            env.counters_mut().drafted_edits += 1;
-            edit
-        }
-        None => {
-            if let Some(after) = &after {
-                check_stored_as(origin, trusted(after), context.collection.required_key())?;
-            }
-            data.plan_edit(env, log, context.collection, key, before, after)?
-        }
-    };
-    for change in edit.entries.iter().filter(|change| change.unique) {
-        txns.locks().check_free(LockKey::unique(&change.entry), context.attempt)?;
-    }
-    let Some(after) = &edit.after else { return Ok(edit) };
-    // A key that the transaction took from this document earlier, and now gives back, is no change to the stored
-    // entries; but it may have given that key to another document in between.
-    let earlier = txns.own_writes(context.attempt).and_then(|own| own.edits.get(&edit.key));
-    let regained = earlier
-        .iter()
-        .flat_map(|earlier| &earlier.entries)
-        .filter(|it| it.unique && !it.gained && edit.gains(&it.entry).is_none());
-    let gained = edit.entries.iter().filter(|change| change.gained).chain(regained);
-    let gained: Vec<_> = gained.filter(|change| change.unique).map(|change| change.entry.clone()).collect();
-    let mut dead_entries = 0;
-    for entry in gained {
-        if dead_entries > DEAD_ENTRIES_MAX {
-            let message = "this document's unique keys have lately belonged to too many others: try again later";
-            return Err(fail(Code::ExceededMemoryLimit, message));
-        }
-        let holder = other_holder(log.view(context.store), &entry, txns.own_writes(context.attempt), context.snapshot)?;
-        dead_entries += holder.dead_entries_passed;
-        env.charge(1 + holder.dead_entries_passed / KEYS_PER_ROW);
-        let view = log.view(context.store);
-        let taken_at = holder.document.as_ref().map(|other| data.latest(view, other)).transpose()?;
-        env.charge(rows_in(taken_at.iter().flat_map(|version| &version.body).map(Document::len).sum()));
-        if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
-            return Err(conflict());
-        }
-        // A restore may bring duplicates that were there before. In a transaction, such a document has only changed its shard key.
-        // But `_id`s that only a collation makes equal may have been in two groups, as twins may.
-        let is_excused = |index: &Index| {
-            origin == Origin::Restored
-                && !index.spec.is_unique()
-                && (context.attempt.is_none() || index.spec.is_collated_id())
-        };
-        let refuses = |index: &&Index| holder.document.is_some() && !is_excused(index);
-        if let Some(index) = context.collection.index(entry.index()).filter(refuses) {
-            return Err(index
-                .spec
-                .duplicate_key_error(&context.collection.definition.namespace, trusted(after))
-                .into());
-        }
-    }
-    Ok(edit)
 }
 
 /// Only a transaction can take a document from one group to another.

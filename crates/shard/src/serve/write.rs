@@ -113,7 +113,7 @@ fn run_alone(
     let context = Context {
         store,
         collection: &collection,
-        validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
+        validator: collection.validator_for(write.unvalidated),
         explains: true,
         may_use_reserve: write.may_use_reserve,
         attempt: None,
@@ -310,7 +310,7 @@ pub(super) fn write_in_transaction(
     let context = Context {
         store,
         collection: &collection,
-        validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
+        validator: collection.validator_for(write.unvalidated),
         explains: true,
         may_use_reserve: false,
         attempt: Some(attempt),

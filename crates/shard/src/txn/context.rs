@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use waybill_document::{Code, Error, UpdateContext, Validator, trusted};
-use waybill_protocol::{Attempt, DeferredWrite, Document, Pin, StatementResult, Timestamp};
+use waybill_document::{UpdateContext, Validator};
+use waybill_protocol::{Attempt, Change, DeferredWrite, Document, Pin, StatementResult, Timestamp};
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, conflict};
@@ -24,7 +24,7 @@ use crate::txn::Transactions;
 pub(crate) struct Context<'a> {
     pub(crate) store: &'a dyn Store,
     pub(crate) collection: &'a Arc<CollectionState>,
-    /// The collection's, unless the client bypasses it.
+    /// From `CollectionState::validator_for`.
     pub(crate) validator: Option<&'a Validator>,
     /// Whether a refusal says which rule was broken, which costs far more than finding that one was.
     pub(crate) explains: bool,
@@ -47,19 +47,9 @@ impl Context<'_> {
         Self { snapshot, prepared_by: snapshot, ..self }
     }
 
-    pub(crate) fn validate(&self, old: Option<&Document>, new: &Document, wall: Timestamp) -> Result<(), Error> {
-        let Some(validator) = self.validator else { return Ok(()) };
-        let old = old.map(|old| trusted(old));
-        let validator = validator.at(update_context(wall, wall))?;
-        if validator.allows(old, trusted(new))? {
-            return Ok(());
-        }
-        if !validator.only_warns() {
-            let bare = || Error::new(Code::DocumentValidationFailure, "");
-            return Err(if self.explains { validator.refusal(trusted(new)) } else { bare() });
-        }
-        tracing::warn!(namespace = self.collection.definition.namespace, "a document would fail validation");
-        Ok(())
+    /// Whether this document's range has moved since its transaction's snapshot.
+    pub(crate) fn has_moved(&self, body: &Document) -> bool {
+        self.attempt.is_some() && self.collection.has_moved_under(&Change::Insert(body.clone()), self.snapshot)
     }
 
     pub(crate) fn has_read(&self, key: &DocumentKey) -> bool {
