@@ -41,7 +41,7 @@ impl LookupFields {
 
     /// For the first of the fields that the filter fixes. Not if it gives an `_id`, whose twin may come first.
     pub fn key_in(&self, filter: &Filter) -> Option<LocationHintKey> {
-        if filter.equality("_id").is_some() {
+        if filter.given("_id").is_some() {
             return None;
         }
         let (lookup, value) = self.0.iter().find_map(|lookup| Some((lookup, filter.equality(&lookup.path)?)))?;

@@ -1,6 +1,6 @@
 //! Sort orders.
 
-use bson::RawDocument;
+use bson::{RawBsonRef, RawDocument};
 
 use crate::{
     Code, Collation, Error, Result,
@@ -15,12 +15,20 @@ pub struct Sort {
     /// See `of_query`.
     is_of_lookup: bool,
     collation: Collation,
+    /// How many of the fields come before the first that is `BY_BYTES`.
+    collated_fields: usize,
 }
 
 pub(crate) const FIELDS_MAX: usize = 32;
 
 impl Sort {
+    /// A direction for the last fields of a sort: ascending by the simple collation, whatever the query's. It is a number that
+    /// rounds to 1, so that a node of format 30 accepts it.
+    pub(crate) const BY_BYTES: RawBsonRef<'static> = RawBsonRef::Double(1.0 + f64::EPSILON);
+
     pub fn parse(sort: &RawDocument) -> Result<Self> {
+        let collated_fields =
+            sort.iter().flatten().take(FIELDS_MAX).take_while(|(_, it)| *it != Self::BY_BYTES).count();
         let sort = Value::from(sort);
         if sort.first_key() == Some("$natural") {
             let is_legal = direction(sort.item(0)).is_ok() && sort.len() == 1;
@@ -34,7 +42,18 @@ impl Sort {
             path::check(path)?;
             fields.push(Field { path: path.into(), order });
         }
-        Ok(Self { fields, is_of_lookup: false, collation: Collation::current() })
+        Ok(Self { fields, is_of_lookup: false, collation: Collation::current(), collated_fields })
+    }
+
+    /// No index has such an order.
+    pub fn mixes_collations(&self) -> bool {
+        !self.collation.is_simple() && self.collated_fields < self.fields.len()
+    }
+
+    /// Appends one field's part of a key.
+    fn append(&self, place: usize, value: Value, key: &mut Vec<u8>) {
+        let mut append = || self.fields[place].append(value, key);
+        if place < self.collated_fields { append() } else { Collation::SIMPLE.apply(append) }
     }
 
     /// MongoDB does not sort the match of a bare `_id` with no hint, so no document fails such a query's sort. Here it must
@@ -64,14 +83,14 @@ impl Sort {
     /// Also counts the fields that gave arrays.
     fn key_field_by_field(&self, document: Value) -> (Vec<u8>, usize) {
         let (mut key, mut arrays) = (Vec::new(), 0);
-        for field in &self.fields {
+        for (place, field) in self.fields.iter().enumerate() {
             let value = crate::expression::follow(document, Some(&field.path));
             let items = value.view().items_or_self();
             let first = match field.order {
                 Order::Descending => items.max_by(|a, b| a.compare(*b)),
                 _ => items.min_by(|a, b| a.compare(*b)),
             };
-            field.append(first.unwrap_or(Value::UNDEFINED), &mut key);
+            self.append(place, first.unwrap_or(Value::UNDEFINED), &mut key);
             arrays += usize::from(value.view().is_array());
         }
         (key, arrays)
@@ -85,12 +104,12 @@ impl Sort {
             if let [only] = &self.fields[..]
                 && &*only.path == "_id"
             {
-                only.append(Value::from(document).get("_id").or_null(), &mut key);
+                self.append(0, Value::from(document).get("_id").or_null(), &mut key);
                 return Ok(key);
             }
             let listed = for_each_tuple(&self.fields, document.into(), &mut |values| {
                 key.clear();
-                self.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+                values.iter().enumerate().for_each(|(place, value)| self.append(place, *value, &mut key));
                 if least.is_empty() || key < least {
                     std::mem::swap(&mut least, &mut key);
                 }

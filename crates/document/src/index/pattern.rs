@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{KeyRange, bounds, collated, for_each_tuple};
 use crate::{
-    Collation, Error, Filter, Result, key, path,
+    Collation, Error, Filter, Result, Sort, key, path,
     value::{Kind, Value, ValueBuf},
     work,
 };
@@ -75,17 +75,21 @@ impl KeyPattern {
     /// Asked of a shard key, about a filter that gives an `_id`. If documents that share it could tie in `sort`, a longer
     /// sort that puts them in the order of their shard keys.
     pub fn twins_order(&self, filter: &Filter, sort: Option<&RawDocument>) -> Option<RawDocumentBuf> {
-        filter.equality("_id")?;
+        filter.given("_id")?;
+        // Shard keys are compared by their bytes, whatever the query's collation.
+        let is_collated = !filter.collation().is_simple();
+        let direction = if is_collated { Sort::BY_BYTES } else { 1.into() };
+        let sorted = || sort.into_iter().flatten().flatten().filter(|(_, given)| !is_collated || *given == direction);
         let is_fixed = |path: &str| {
-            crate::path::is_within(path, "_id")
+            crate::path::is_within(path, "_id") && filter.equality("_id").is_some()
                 || filter.equality(path).is_some()
-                || sort.is_some_and(|sort| crate::field(sort, path).is_some())
+                || sorted().any(|(name, _)| name.as_str() == path)
         };
         let mut paths = self.paths().filter(|path| !is_fixed(path)).peekable();
         paths.peek()?;
         let mut order = sort.map(RawDocument::to_owned).unwrap_or_default();
         for path in paths {
-            order.append(<&bson::raw::CStr>::try_from(path).ok()?, 1);
+            order.append(<&bson::raw::CStr>::try_from(path).ok()?, direction);
         }
         Some(order).filter(|order| order.iter().count() <= crate::sort::FIELDS_MAX)
     }

@@ -10,10 +10,11 @@ use super::{
     stages::{self, Spec},
 };
 use crate::{
-    Collation, FirstOfEach, Result,
+    Collation, Filter, FirstOfEach, Result,
     expression::may_be_random,
     path, projection,
     value::{Value, ValueBuf, Writer},
+    work,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -58,7 +59,7 @@ impl Source {
                 all.finish()
             }
         };
-        if source.sort.is_none() && source.skip == 0 && source.limit.is_none() {
+        if source.sort.is_none() && source.skip == 0 && source.limit.is_none() && !source.gives_id() {
             source.delegate(&specs[taken..], stages, context);
         }
         if context.environment.explains {
@@ -96,6 +97,12 @@ impl Source {
             _ => return None,
         }
         Some(())
+    }
+
+    /// Its matches are then twins, which the later stages must meet in an order that no one group can give them.
+    fn gives_id(&self) -> bool {
+        self.filter.as_bytes().windows(4).any(|name| name == b"_id\0")
+            && work::for_free(|| Filter::parse(&self.filter)).is_ok_and(|filter| filter.given("_id").is_some())
     }
 
     /// Has the groups run every leading stage up to the last that makes their pages smaller.

@@ -87,8 +87,8 @@ impl Scan {
     /// If it is by one `_id` and may have met twins, the query to run in its place. That gives them in the order of their
     /// shard keys, where this would in an order that a move can change.
     pub(crate) fn query_for_twins(&self) -> Option<Query> {
-        let holders = self.streams.iter().filter(|stream| stream.matched > 0 || stream.resume.is_some()).count();
-        let key = self.route.shard_key().filter(|_| holders > 1 || self.streams.iter().any(|it| it.may_have_twins))?;
+        let holders = || self.streams.iter().filter(|stream| stream.matched > 0 || stream.resume.is_some());
+        let key = self.route.shard_key().filter(|_| holders().count() > 1 || holders().any(|it| it.may_have_twins))?;
         let query = &self.plan.query;
         let sort = key.twins_order(&Filter::parse(trusted(&query.filter)).ok()?, query.sort.as_deref().map(trusted))?;
         Some(Query { sort: Some(shared(sort)), ..query.clone() })

@@ -145,7 +145,7 @@ impl Search {
         }
         let hint = expiring.map_or(hint, |_| usable.first().map(|index| index.spec.name().into()));
         let has_lost_an_index = bookmark.is_some_and(|bookmark| usable.len() < bookmark.considered.len());
-        let needs = if filter.equality("_id").is_some() { Needs::default() } else { yields.needs() };
+        let needs = if filter.given("_id").is_some() { Needs::default() } else { yields.needs() };
         let mut plan = match (bookmark, &candidates[..]) {
             (Some(Bookmark { is_union: false, .. }), &[chosen]) => {
                 plan_again(&filter, sort.as_ref(), chosen, needs.first.as_ref())
@@ -174,12 +174,14 @@ impl Search {
         let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));
         let goes_past_id =
             |sort: &Sort| sort.paths().skip_while(|path| *path != "_id").nth(1).is_some() || plan.point.is_some();
+        let is_spoilt = |sort: &Sort| !twinned.is_empty() && goes_past_id(sort) || sort.mixes_collations();
         let twins_spoil_order = match bookmark {
             Some(bookmark) => bookmark.twins_spoil_order,
-            None => !twinned.is_empty() && point.is_none() && sort.as_ref().is_some_and(goes_past_id),
+            None => point.is_none() && sort.as_ref().is_some_and(is_spoilt),
         };
-        let may_have_twins = !twinned.is_empty()
-            && filter.equality("_id").and_then(|id| encode_id(id).ok()).is_some_and(|id| twinned.may_contain(&id))
+        // No record is kept of the `_id`s that only a collation makes equal, so any of those may have twins.
+        let is_twinned = |id| !twinned.is_empty() && encode_id(id).is_ok_and(|id| twinned.may_contain(&id));
+        let may_have_twins = filter.equality("_id").is_none_or(is_twinned)
             && collection
                 .shard_key
                 .iter()
