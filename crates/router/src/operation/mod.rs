@@ -109,7 +109,7 @@ pub struct Operation {
     pub is_exhaust: bool,
     /// An `aggregate`'s. Any other command's is attached to its filter.
     pub collation: Option<Collation>,
-    /// The default of the first collection that it has read, since this was cleared.
+    /// The default of the first collection that it has read since this was cleared, or of the last that it has written to.
     pub(crate) met_collation: Option<Collation>,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
     pub tenant: Option<Tenant>,

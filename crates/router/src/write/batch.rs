@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_catalog::{Route, Stage};
-use waybill_document::{Code, MetaField, Origin, WorkMeter, field, trusted};
+use waybill_document::{Code, Collation, MetaField, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::haul::Haul;
@@ -157,6 +157,7 @@ impl Operation {
 
         if let Some(route) = &routed_by {
             batch.check_duplicates(route)?;
+            self.met_collation = Some(route.binding().collation());
         }
         if self.transaction().is_some_and(Transaction::lacks_voter) {
             rarely(|| self.name_witnesses(routed_by, batch.writes.last())).await?;
@@ -361,7 +362,13 @@ impl Operation {
                 _ => rarely(|| self.search_and_write(route, write, repeated, number)).await.map(Some),
             };
             match result {
-                Err(Fault::Moved) | Ok(None) => {}
+                Err(Fault::Moved) => {}
+                // Not in `write`, which may be a copy.
+                Ok(None) => {
+                    if let WriteOp::Update { multi, .. } = &mut batch.writes[index] {
+                        *multi = false;
+                    }
+                }
                 Err(Fault::Failed(cause)) => {
                     batch.order.take(index);
                     batch.record(index, Err(cause))?;
@@ -416,6 +423,11 @@ impl Operation {
             .as_ref()
             .filter(|_| write.query().is_some())
             .map_or(Ok(()), |cause| Err(cause.clone()))
+    }
+
+    /// The default of the collection that it has just written to.
+    pub fn written_collation(&self) -> Collation {
+        self.met_collation.unwrap_or_default()
     }
 
     pub fn retryable_id(&self) -> Option<TransactionId> {

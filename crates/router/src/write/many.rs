@@ -64,12 +64,12 @@ enum Source {
 }
 
 impl Operation {
-    /// `None` if it is an upsert that matched nothing. It is then no longer `multi`, and must be run again.
+    /// `None` if it is an upsert that matched nothing. It must then be run again as a write of one document.
     /// If it fails, `total` is left with what it has done.
     pub(super) async fn write_many(
         &mut self,
         route: &Arc<Route>,
-        write: &mut WriteOp,
+        write: &WriteOp,
         total: &mut Applied,
     ) -> Result<Option<Applied>, Fault> {
         write.check()?;
@@ -77,11 +77,7 @@ impl Operation {
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
         ManyWrite { operation: self, write, route, scan, scanned_at, found, seniority: None, total }.run().await?;
-        if let (0, WriteOp::Update { upsert: true, multi, .. }) = (total.matched, write) {
-            *multi = false;
-            return Ok(None);
-        }
-        Ok(Some(std::mem::take(total)))
+        Ok((total.matched > 0 || !write.is_upsert()).then(|| std::mem::take(total)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, Filter, Projection, Variables, field, is_timed, timeless_clauses, trusted};
+use waybill_document::{Code, Collation, Error, Variables, field, is_timed, timeless_clauses, trusted};
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
@@ -207,8 +207,12 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     match (applied.image, shown) {
         (None, _) => call.reply.null("value"),
         (Some(image), Shown::Whole) => call.reply.document("value", &image),
-        (Some(image), Shown::Projected { projection, filter, is_timed }) => {
+        (Some(image), Shown::Projected { fields, mut query, is_timed }) => {
             let is_own = is_timed && operation.retryable_id().is_some();
+            if Collation::of_filter(trusted(&query.filter)).is_none() {
+                query.filter = operation.written_collation().attach(trusted(&query.filter)).into_bytes().into();
+            }
+            let (projection, filter) = query.parsed_projection(&fields)?;
             let value = projection.apply(trusted(&image), &filter).map_err(|it| if is_own { unshown(&it) } else { it });
             call.reply.document("value", value?.as_bytes())
         }
@@ -235,8 +239,9 @@ pub(super) struct FindAndModify {
 pub(super) enum Shown {
     Whole,
     Projected {
-        projection: Projection,
-        filter: Filter,
+        fields: Document,
+        /// Without its collection's collation, which is known only once the write has run.
+        query: Query,
         is_timed: bool,
     },
     /// Its projection may need a variable that has no value.
@@ -267,7 +272,7 @@ impl FindAndModify {
         Ok(Self { write, fields })
     }
 
-    /// The projection is parsed here, so that a bad one is refused before anything is written.
+    /// The projection is parsed here too, so that a bad one is refused before anything is written.
     pub(super) fn bind(&self, variables: &Variables, binding: Binding) -> Result<(WriteOp, Shown), Error> {
         let (mut write, mut fields) = (variables::bound_write(variables, &self.write)?, self.fields.clone());
         fields.iter_mut().try_for_each(|fields| variables::bind_projection(variables, fields))?;
@@ -281,15 +286,15 @@ impl FindAndModify {
             (*query, fields) = (measured, Some(projection));
         }
         let (Some(fields), Some(query)) = (fields, write.query()) else { return Ok((write, Shown::Whole)) };
-        let projection = Projection::parse(trusted(&fields))?;
-        let filter = match binding {
-            Binding::Whole => Filter::parse(trusted(&query.filter))?,
-            Binding::Timeless => Filter::parse(&timeless_clauses(trusted(&query.filter))?)?,
-        };
+        let mut query = query.clone();
+        if binding == Binding::Timeless {
+            query.filter = timeless_clauses(trusted(&query.filter))?.into_owned().into_bytes().into();
+        }
+        let (projection, _) = query.parsed_projection(&fields)?;
         if projection.is_positional() && matches!(write, WriteOp::Update { image: Some(Image::After), .. }) {
             return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
         }
         let is_timed = is_timed(&fields) || projection.is_positional() && is_timed(&query.filter);
-        Ok((write, Shown::Projected { projection, filter, is_timed }))
+        Ok((write, Shown::Projected { fields, query, is_timed }))
     }
 }
