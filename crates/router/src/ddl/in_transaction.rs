@@ -53,6 +53,10 @@ impl Operation {
         let count = |entry: &CollectionEntry| entry.secondary_indexes().len() + 1;
         let indexes_before = if created_collection { 1 } else { count(entry) };
         let Some(next) = entry.with_empty_indexes(specs)? else {
+            // Once it has written there, the group aborts it at any change. Until then only its router can notice one.
+            if let Some(transaction) = self.transaction_mut().filter(|_| !created_collection) {
+                transaction.relied_on.push((route.clone(), specs.to_vec()));
+            }
             return Ok(IndexesCreated { created_collection, indexes_before, indexes_after: count(entry) });
         };
         if entry.creator != self.transaction_id() || self.has_documents(namespace).await? {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use waybill_catalog::{CollectionEntry, Route, Stage};
-use waybill_protocol::Timestamp;
+use waybill_catalog::{CollectionEntry, Route, Stage, natural_direction};
+use waybill_document::{Code, IndexSpec, trusted};
+use waybill_protocol::{Query, Timestamp};
 
 use super::{Operation, Scope};
 use crate::error::Cause;
@@ -48,6 +49,12 @@ impl Operation {
                 rarely(|| self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
             }
         };
+        if self
+            .transaction()
+            .is_some_and(|it| it.relied_on.iter().any(|seen| has_lost_indexes(seen, namespace, route.as_deref())))
+        {
+            return Err(replaced(namespace));
+        }
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
             if !is_served(route) {
@@ -67,6 +74,26 @@ impl Operation {
             self.note_absence();
         }
         Ok(route)
+    }
+
+    /// Comes before any refusal that rests on a route alone. No group has been asked, so none has had the chance to call it stale.
+    /// If it is, the caller must plan again.
+    pub(crate) async fn is_stale(&self, route: &Route) -> Result<bool, Cause> {
+        let definition = |route: &Route| (route.entry().id, route.entry().version);
+        let namespace = &route.entry().namespace;
+        let current = match self.part().current_route(namespace).await {
+            Err(cause) if cause.code == Code::CommandNotSupportedOnView => None,
+            // A provisional collection has a route before it exists.
+            current => current?.or_else(|| self.worker.routes().get(namespace)),
+        };
+        Ok(current.is_none_or(|current| definition(&current) != definition(route)))
+    }
+
+    /// As `Binding::bind`. `None` if the route proves stale, and the query has an order that only another collection could give.
+    pub(crate) async fn bind(&self, route: &Route, query: Query) -> Result<Option<Query>, Cause> {
+        let query = route.binding().bind(&query).unwrap_or(query);
+        let is_refused = query.sort.as_ref().is_some_and(|sort| natural_direction(trusted(sort)).is_some());
+        Ok((!is_refused || !rarely(|| self.is_stale(route)).await?).then_some(query))
     }
 
     /// The collection may exist by a later snapshot, and no group could be asked whether it does.
@@ -98,4 +125,13 @@ impl Operation {
         }
         check_not_view(entry)
     }
+}
+
+/// Whether the name lacks an index that its transaction was told that it had.
+fn has_lost_indexes((seen, specs): &(Arc<Route>, Vec<IndexSpec>), namespace: &str, now: Option<&Route>) -> bool {
+    let (seen, now) = (seen.entry(), now.map(Route::entry));
+    let has_them = |now: &CollectionEntry| {
+        now.id == seen.id && (now.revision == seen.revision || matches!(now.with_empty_indexes(specs), Ok(None)))
+    };
+    seen.namespace == namespace && !now.is_some_and(has_them)
 }

@@ -238,7 +238,8 @@ impl Operation {
                 if inherits == Inherits::No && !default.is_simple() && Collation::of_filter(filter).is_none() {
                     plan.query.filter = shared(Collation::SIMPLE.attach(filter));
                 }
-                plan.query = route.binding().bind(&plan.query).unwrap_or(plan.query);
+                let Some(query) = self.bind(&route, plan.query).await? else { continue };
+                plan.query = query;
                 if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await).transpose() {
                     self.met_collation.get_or_insert(default);
                     return scan.map(Some);

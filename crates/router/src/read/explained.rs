@@ -36,7 +36,7 @@ pub enum Explained {
 impl Operation {
     pub async fn explained(&mut self, namespace: &str, find: Find, purpose: Purpose) -> Result<Explained> {
         perform!(self, async {
-            let view = match self.route(namespace, false).await {
+            let view = match self.current_route(namespace).await {
                 Err(it) if it.code == Code::CommandNotSupportedOnView => Some(self.resolve_met_view(namespace).await?),
                 route => route.map(|_| None)?,
             };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
-use waybill_document::{Reservation, Resources};
+use waybill_document::{IndexSpec, Reservation, Resources};
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Term, Timestamp, TransactionId, WriteScope,
     Written, request,
@@ -64,6 +64,8 @@ pub(crate) struct Transaction {
     pub(crate) cursors: Vec<CursorId>,
     /// The provisional collections that it may have inserted into.
     pub(crate) new_collections: Vec<CollectionId>,
+    /// The indexes that its `createIndexes` found there already. Its later statements must find them too.
+    pub(crate) relied_on: Vec<(Arc<Route>, Vec<IndexSpec>)>,
     /// Kept only for the hold points.
     pub(crate) namespaces: Vec<String>,
     memory: Option<Reservation>,
@@ -140,6 +142,7 @@ impl Transaction {
             watched_reads: WatchedReads::default(),
             cursors: Vec::new(),
             new_collections: Vec::new(),
+            relied_on: Vec::new(),
             namespaces: Vec::new(),
             memory: None,
         })

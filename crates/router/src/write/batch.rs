@@ -28,7 +28,7 @@ struct Batch {
     posted_until: usize,
     outcomes: Vec<WriteOutcome>,
     haul: Haul,
-    /// The catalog has been asked whether the route is current.
+    /// The route has been found current.
     route_checked: bool,
 }
 
@@ -103,6 +103,11 @@ impl Operation {
                     rarely(|| self.replay_or_create(namespace, &mut batch, index, id, false)).await?;
                     continue;
                 }
+                // The command's other writes may have been made, or may yet be.
+                (Err(cause), None) if self.transaction().is_none() && !is_unsettled(cause.code) => {
+                    batch.take_run(index, vec![StatementResult::Refused(cause); batch.run_from(index)])?;
+                    continue;
+                }
                 (route, _) => route?,
             };
             match route {
@@ -118,6 +123,9 @@ impl Operation {
                         self.refuse_replay().await?;
                     }
                     if route.binding().is_capped() && self.transaction().is_some() {
+                        if rarely(|| self.is_stale(&route)).await? {
+                            continue;
+                        }
                         let message = "Cannot write to a capped collection in a transaction";
                         return Err(Cause::new(Code::OperationNotSupportedInTransaction, message));
                     }
@@ -346,10 +354,9 @@ impl Operation {
                     }
                     continue;
                 }
-                // No group is asked, so none can say that the key belonged to a collection which has been dropped.
+                // The key may have belonged to a collection which has been dropped.
                 Err(cause) if (is_key_unfit || cause.code == Code::ShardKeyNotFound) && !batch.route_checked => {
-                    batch.route_checked = true;
-                    rarely(|| self.worker.refresh_route(route)).await?;
+                    batch.route_checked = !rarely(|| self.is_stale(route)).await?;
                     break;
                 }
                 Err(cause) if !batch.order.is_strict() || round.is_empty() => {
