@@ -24,6 +24,8 @@ impl VersionGate {
     pub const VALIDATION_ASKS_FOR_STORED: Self = Self(31);
     /// A node withdraws its suspicion of a request.
     pub const ACQUITTALS: Self = Self(31);
+    /// A row lists the capped collections that have evictions to come.
+    pub const OVERFULL: Self = Self(31);
     /// An upsert may carry the document that it is to insert.
     pub const SUPPLIED_UPSERTS: Self = Self(31);
     /// An index may be made unique where it stands, by way of a trial.

@@ -11,6 +11,7 @@
 //!            D, 0                                     the names that prepared changes will need
 //!            N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
+//!            O                                        the capped collections that have evictions to come; see `overfull`
 //!            V                                        the group's version, once an upgrade has been finalised; see `version`
 //!            a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
@@ -64,6 +65,7 @@ use waybill_protocol::{
 pub(crate) const CHANGES: [&[u8]; 2] = [b"C", b"D"];
 pub(crate) const CHANGE_HISTORY: &[u8] = b"D";
 pub(crate) const DEPARTED: &[u8] = b"D\0";
+pub(crate) const OVERFULL: &[u8] = b"O";
 pub(crate) const VERSION: &[u8] = b"V";
 #[cfg(feature = "next-format")]
 pub(crate) const SURVEYS: &[u8] = b"V\0";

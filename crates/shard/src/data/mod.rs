@@ -28,6 +28,7 @@ pub(crate) mod lingering;
 mod location_hints;
 pub(crate) mod observer;
 pub(crate) mod orphan_ranges;
+pub(crate) mod overfull;
 mod passed;
 mod postings;
 mod quantiles;
@@ -66,6 +67,7 @@ use crate::data::global::{Newcomers, Traffic};
 use crate::data::growth::Growth;
 use crate::data::kept_pages::{Candidacy, KeptPage, KeptPages, PageKey};
 use crate::data::location_hints::LocationHints;
+use crate::data::overfull::Overfull;
 use crate::data::scan::Source;
 use crate::data::search::Search;
 use crate::data::sizes::{Recounts, Sizes};
@@ -87,6 +89,7 @@ pub(crate) struct Data {
     growth: Growth,
     /// The collections that have orphans to delete.
     sweeps: Rota<CollectionId>,
+    overfull: Overfull,
     /// The group is leaving the cluster, and will never again own a key; see `migration::closing`.
     closed: bool,
     location_hints: LocationHints,
@@ -109,6 +112,7 @@ impl Data {
             recounts: Recounts::new(log.clock()),
             growth: Growth::default(),
             sweeps: unswept.map(|held| held.id()).collect(),
+            overfull: Overfull::load(store, env.now().instant)?,
             closed: store.get(Table::Records, keys::CLOSED)?.is_some(),
             location_hints: LocationHints::new(cache_bytes / 16),
             index_uses: IndexUses::new(env.now().wall),
@@ -137,6 +141,14 @@ impl Data {
 
     pub(crate) fn sweeps(&self) -> &Rota<CollectionId> {
         &self.sweeps
+    }
+
+    pub(crate) fn overfull(&self) -> &Overfull {
+        &self.overfull
+    }
+
+    pub(crate) fn overfull_mut(&mut self) -> &mut Overfull {
+        &mut self.overfull
     }
 
     pub(crate) fn closed(&self) -> bool {

@@ -4,39 +4,48 @@
 //! is staged in the step that gives it its position, and so is never a part of a transaction.
 //!
 //! Invariant: a document is evicted only for an insert that is in the log, in the same entry or an earlier one. One step makes the room
-//! for nearly any. If it needs more, the rest is made afterwards, and before it is acknowledged.
+//! for nearly any. If it needs more, the rest is made afterwards, and before it is acknowledged. The primary
+//! finishes that even if the request has ended; see `data::overfull`.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bson::oid::ObjectId;
 use bson::rawdoc;
 use waybill_document::{Cap, Code, Origin, WorkMeter, trusted};
-use waybill_protocol::{Change, Document, Query, StatementResult, Target, Timestamp};
+use waybill_protocol::{Change, CollectionId, Document, Query, StatementResult, Target, Timestamp, VersionGate};
+use waybill_storage::{Store, StoreError};
 
 use super::read::id_of;
 use super::rules::checked_edit;
 use super::share::execute_alone;
 use super::statement::ready_search;
-use crate::base::halt::{Result, fail};
+use crate::base::halt::{Halt, Result, fail};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{Progress, Rank, Sweep, Wait};
-use crate::data::Data;
 use crate::data::documents::Version;
 use crate::data::edit::Edit;
 use crate::data::observer::Observer;
 use crate::data::scan::{Visit, in_direction};
 use crate::data::search::{Leg, Search, is_within};
+use crate::data::{Data, version};
 use crate::env::Env;
 use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
 use crate::log::overlay::Secrecy;
+use crate::migration::Migrations;
 use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed};
 
+const TRIMMING_PAUSE: Duration = Duration::from_millis(2);
+
 /// The deletions of some of the oldest documents.
 pub(super) struct Room {
+    collection: CollectionId,
     evictions: Vec<Edit>,
     is_enough: bool,
+    /// If it is not enough: whether a row may say so.
+    may_store: bool,
 }
 
 impl Room {
@@ -46,6 +55,10 @@ impl Room {
             let (eviction, time) = (eviction.finish(0), log.tick(env));
             data.record_change(env, log, &eviction, time, None);
             data.stage_edit(env, log, observer, eviction, time, Secrecy::UntilCommitted);
+        }
+        match self.is_enough {
+            true => data.overfull_mut().remove(log, self.collection),
+            false => data.overfull_mut().add(log, self.collection, self.may_store),
         }
         self.is_enough
     }
@@ -94,14 +107,75 @@ pub(super) fn plan_room(
     context: Context<'_>,
     new: Option<&Document>,
 ) -> Result<Room> {
+    let (evictions, is_enough) = plan_evictions(env, log, data, txns, context, new)?;
+    let may_store = !is_enough && VersionGate::OVERFULL.is_open_at(version::of_group(log.view(context.store))?);
+    Ok(Room { collection: context.collection.id(), evictions, is_enough, may_store })
+}
+
+/// Takes a step in each collection whose last insert has not had all its room.
+pub(crate) fn trim_overfull(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    migrations: &mut Migrations,
+    store: &dyn Store,
+) -> Result<(), StoreError> {
+    let now = env.now().instant;
+    for id in data.overfull_mut().take_due(now, now + TRIMMING_PAUSE) {
+        let Some(collection) = data.collections().live(id).cloned() else {
+            data.overfull_mut().remove(log, id);
+            continue;
+        };
+        if env.disk_full()
+            || env.turn_is_full()
+            || collection.definition.is_suspended()
+            || migrations.check_unpaused(env, txns, id, None).is_err()
+            || log.pending_bytes() >= env.admission().overlay_bytes_for(id, now)
+        {
+            continue;
+        }
+        let context = Context {
+            store,
+            collection: &collection,
+            validator: None,
+            explains: false,
+            may_use_reserve: false,
+            attempt: None,
+            snapshot: Timestamp::MAX,
+            prepared_by: log.clock(),
+            reads: (&[], Timestamp::MAX),
+            passes_shares: None,
+            draft: None,
+        };
+        match plan_room(env, log, data, txns, context, None).map_err(Halt::contained) {
+            Ok(room) => drop(room.make(env, log, data, migrations)),
+            Err(Halt::Wait(_)) => {}
+            // The next insert meets the same error.
+            Err(Halt::Fail(_)) => data.overfull_mut().remove(log, id),
+            Err(Halt::Store(error)) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Also says whether they are enough.
+fn plan_evictions(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    context: Context<'_>,
+    new: Option<&Document>,
+) -> Result<(Vec<Edit>, bool)> {
     let held = data.sizes().of_owned(context.collection.id());
     let mut documents = held.documents + u64::from(new.is_some());
     let mut bytes = held.bytes + new.map_or(0, |new| new.len() as u64);
     let fits =
         |documents, bytes| documents <= 1 || context.collection.cap.is_none_or(|cap| cap.holds(documents, bytes));
-    let mut room = Room { evictions: Vec::new(), is_enough: true };
+    let (mut evictions, mut is_enough) = (Vec::new(), true);
     if fits(documents, bytes) {
-        return Ok(room);
+        return Ok((evictions, true));
     }
     // A whole turn, however busy the group is, so that few inserts need a second.
     let rows_max = env.config().rows_per_turn as usize;
@@ -110,18 +184,18 @@ pub(super) fn plan_room(
         oldest.push(key);
         (documents, bytes) = (documents - 1, bytes.saturating_sub(body.len() as u64));
         rows_left = rows_left.saturating_sub(ROWS_PER_STATEMENT + rows_in(body.len()));
-        room.is_enough = fits(documents, bytes) || rows_left > 0;
+        is_enough = fits(documents, bytes) || rows_left > 0;
         Ok(stop_if(fits(documents, bytes) || rows_left == 0))
     })?;
     let spent_before = env.spent();
     for key in oldest {
-        if !room.evictions.is_empty() && env.spent() - spent_before >= rows_max {
-            return Ok(Room { is_enough: false, ..room });
+        if !evictions.is_empty() && env.spent() - spent_before >= rows_max {
+            return Ok((evictions, false));
         }
         let before = txns.claim(env, log, data, context, &key)?;
-        room.evictions.push(env.metered(|env, _| checked_edit(env, log, data, txns, context, key, before, None))?);
+        evictions.push(env.metered(|env, _| checked_edit(env, log, data, txns, context, key, before, None))?);
     }
-    Ok(room)
+    Ok((evictions, is_enough))
 }
 
 /// Elsewhere, an upsert whose search is too long for one step is left to a router's transaction, which cannot insert here.

@@ -5,7 +5,7 @@
 //! `Safety`.
 
 pub(crate) mod backup_read;
-mod capped;
+pub(crate) mod capped;
 mod changes;
 mod cluster;
 mod define;

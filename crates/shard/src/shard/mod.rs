@@ -26,6 +26,7 @@ use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::schedule::prefetch::{Prefetch, PrefetchId};
 use crate::schedule::workers::{ScanJob, Scanned};
+use crate::serve::capped;
 use crate::serve::drafter::Drafter;
 use crate::serve::hot::{self, HotDocument};
 use crate::shard::successor::Successor;
@@ -242,6 +243,14 @@ impl Shard {
             &mut self.scheduler,
             store,
         )?;
+        capped::trim_overfull(
+            &mut self.env,
+            &mut self.log,
+            &mut self.data,
+            &mut self.txns,
+            &mut self.migrations,
+            store,
+        )?;
         self.txns.expire_leases(&self.env, &mut self.log);
         run::run_woken(self, store)?;
         run::review_waiters(self, store)?;
@@ -257,6 +266,7 @@ impl Shard {
             Some(self.jobs.poll_timeout()),
             self.scheduler.poll_timeout(&self.env),
             self.migrations.poll_timeout(&self.data),
+            self.data.overfull().poll_timeout(),
             self.log.poll_timeout(),
             self.txns.leases().next_expiry(),
         ]
