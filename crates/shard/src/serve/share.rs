@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use waybill_document::Filter;
+use waybill_document::{Collation, Filter, trusted};
 use waybill_protocol::{Attempt, Change, Instant, Target, Timestamp};
 
 use crate::base::halt::{Halt, Result};
@@ -35,7 +35,14 @@ pub(super) fn try_share(
     met: bool,
 ) -> Result<bool> {
     let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
-    let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
+    let filter = match trusted(&target.query.filter) {
+        // To a group, a filter with no collation has the simple one.
+        filter if Collation::of_filter(filter) == Some(Collation::SIMPLE) => {
+            Collation::detach(filter).into_bytes().into()
+        }
+        _ => target.query.filter.clone(),
+    };
+    let increment = Increment { filter, update: update.clone() };
     if txns.escrow().stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
         return Ok(false);
     }
