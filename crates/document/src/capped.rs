@@ -4,7 +4,7 @@
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 
 use crate::{
-    IndexSpec, Result,
+    DOCUMENT_BYTES_MAX, IndexSpec, Result,
     value::{Value, ValueBuf, Writer},
 };
 
@@ -74,6 +74,12 @@ impl Cap {
 
     pub fn position(document: &RawDocument) -> Option<i64> {
         Value::from(document).get(Self::POSITION).integer()
+    }
+
+    /// Whether a stored document is within the limit on size, as its clients see it.
+    pub(crate) fn fits_without_position(document: &RawDocument) -> bool {
+        let excess = document.as_bytes().len().saturating_sub(DOCUMENT_BYTES_MAX) as u64;
+        excess == 0 || excess <= Self::POSITION_BYTES && Self::position(document).is_some()
     }
 
     /// It goes after `_id`, where no update moves it.

@@ -7,7 +7,7 @@ use bson::RawDocument;
 
 use crate::validate::{Origin, check_id};
 use crate::value::Value;
-use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
+use crate::{Cap, DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
 
 /// Of an `_id` as `key::encode` writes it. Its length must fit two bytes, with the six that a group may add to a twin's.
 const ID_BYTES_MAX: usize = u16::MAX as usize - 6;
@@ -24,7 +24,7 @@ pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> R
 
 pub fn check_stored_as(origin: Origin, document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
     let (value, size) = (Value::from(document), document.as_bytes().len());
-    ensure!(size <= DOCUMENT_BYTES_MAX, BadValue, "the document has {size} bytes, over {DOCUMENT_BYTES_MAX}");
+    ensure!(Cap::fits_without_position(document), BadValue, "the document has {size} bytes, over {DOCUMENT_BYTES_MAX}");
     origin.check_decodable(document)?;
     let Some(id) = value.elements().next().filter(|first| first.name == b"_id") else {
         bail!(InvalidIdField, "the document does not begin with its _id")

@@ -105,7 +105,7 @@ pub fn storable_as(
     };
     let size = stored.as_bytes().len();
     ensure!(
-        size <= DOCUMENT_BYTES_MAX,
+        size <= DOCUMENT_BYTES_MAX || origin == Origin::Restored && crate::Cap::fits_without_position(document),
         BadValue,
         "object to insert too large. size in bytes: {size}, max size: {DOCUMENT_BYTES_MAX}"
     );
