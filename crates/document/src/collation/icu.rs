@@ -8,7 +8,10 @@ use icu_collator::{
     preferences::{CollationCaseFirst as CaseFirst, CollationNumericOrdering as Numeric},
 };
 use icu_locale_core::Locale;
-use icu_properties::props::{BinaryProperty, CanonicalCombiningClass as Class, EnumeratedProperty, GraphemeExtend};
+use icu_properties::props::{
+    BinaryProperty, CanonicalCombiningClass as Class, EnumeratedProperty, GeneralCategory, GraphemeExtend,
+    UnifiedIdeograph,
+};
 
 use super::{Collation, locales, options::Setting};
 use crate::work;
@@ -31,6 +34,8 @@ const CHARACTER_WORK: usize = 128;
 const CONTRACTION_WORK: usize = 160;
 /// Locales in which no ASCII letter does.
 const UNTAILORED: [&str; 10] = ["en", "en_US", "de", "fr", "fr_CA", "it", "nl", "pt", "id", "ms"];
+/// More than the letters that one byte can be equal to, by the longest expansion and the longest contraction together.
+const LETTERS_PER_BYTE_MAX: usize = 64;
 const KEPT_MAX: usize = 16;
 
 thread_local! {
@@ -39,8 +44,36 @@ thread_local! {
 
 #[inline(never)]
 pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    work::charge(work::STEP_WORK + work_for(a) + work_for(b));
+    let read = match first_unlike_letter(a, b) {
+        Some(place) => 2 * BYTE_WORK * (place + 1),
+        None => work_for(outlasting(a, b)) + work_for(outlasting(b, a)),
+    };
+    work::charge(work::STEP_WORK + read);
     with_collator(|collator| collator.compare_utf8(a, b))
+}
+
+/// Where a comparison is sure to end, if both are ASCII that far, and differ before it only in case.
+fn first_unlike_letter(a: &[u8], b: &[u8]) -> Option<usize> {
+    let place = a.iter().zip(b).position(|(a, b)| !a.is_ascii() || !a.eq_ignore_ascii_case(b))?;
+    (a[place].is_ascii_alphabetic() && b[place].is_ascii_alphabetic() && !may_contract()).then_some(place)
+}
+
+/// As much of `text` as a comparison can read: it ends when `other` runs out, and no collation ignores a letter.
+fn outlasting<'a>(text: &'a [u8], other: &[u8]) -> &'a [u8] {
+    let letters = (other.len() + 1) * LETTERS_PER_BYTE_MAX;
+    if text.len() <= letters {
+        return text;
+    }
+    let start = text[..text.len().min(16 * letters)].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let is_letter = |it: char| {
+        matches!(GeneralCategory::for_char(it), GeneralCategory::LowercaseLetter | GeneralCategory::UppercaseLetter)
+            || UnifiedIdeograph::for_char(it)
+    };
+    start.char_indices().filter(|&(_, it)| is_letter(it)).nth(letters).map_or(text, |(end, _)| &text[..end])
+}
+
+fn may_contract() -> bool {
+    !UNTAILORED.contains(&Collation::current().rules_name().unwrap_or_default())
 }
 
 /// A sort key has no zero byte, so one ends it.
@@ -52,8 +85,7 @@ pub(crate) fn append_key(text: &[u8], out: &mut Vec<u8>) {
 }
 
 fn work_for(text: &[u8]) -> usize {
-    let may_contract = !UNTAILORED.contains(&Collation::current().rules_name().unwrap_or_default());
-    let (mut work, mut marks) = (if may_contract { CONTRACTION_WORK } else { BYTE_WORK } * text.len(), 0);
+    let (mut work, mut marks) = (if may_contract() { CONTRACTION_WORK } else { BYTE_WORK } * text.len(), 0);
     if !text.is_ascii() {
         for it in String::from_utf8_lossy(text).chars() {
             // A contraction may pass over combining marks, so each of a run can be tried with every later one.
