@@ -146,7 +146,7 @@ impl Admin {
         // A cached route may be to the collection that had the name before.
         let route = match route {
             Some(route) if route.entry().revision >= entry.revision => Some(route),
-            _ => self.load_finished(&entry.namespace).await?,
+            _ => self.load_ready(&entry.namespace).await?,
         };
         let Some(route) = route else { return Ok(()) };
         self.resume_index_builds(route.entry());
