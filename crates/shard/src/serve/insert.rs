@@ -53,7 +53,7 @@ pub(super) fn reserve(
 ) -> Result<Executed> {
     let first = key_of(context.collection, id)?;
     let collection = data.collections().known(first.collection()).unwrap_or(context.collection).clone();
-    if claim_place(env, log, data, txns, context, &first)?.1.is_some()
+    if claim_place(env, log, data, txns, context, &first, false)?.1.is_some()
         || collection.orphan_ranges.twinned.may_contain(first.encoded_id())
             && has_numbered_twin(env, log, data, txns, context, &first)?
     {
@@ -87,7 +87,7 @@ pub(super) fn insert(
     let is_duplicate =
         |other: &Document| !may_be_twin || collection.shard_key_of(other) == collection.shard_key_of(&document);
     let duplicate = || duplicate_id(&collection, &document);
-    let (before, occupant) = claim_place(env, log, data, txns, context, first)?;
+    let (before, occupant) = claim_place(env, log, data, txns, context, first, may_be_twin)?;
     if occupant.as_ref().is_some_and(is_duplicate) {
         return Err(duplicate().into());
     }
@@ -100,7 +100,7 @@ pub(super) fn insert(
         let own = txns.own_writes(context.attempt).map(|own| own.numbered_places(first)).unwrap_or_default();
         for place in listed_places(view, first, &shard_key)?.iter().chain(&own) {
             env.charge(1);
-            if claim_place(env, log, data, txns, context, place)?.1.as_ref().is_some_and(is_duplicate) {
+            if claim_place(env, log, data, txns, context, place, true)?.1.as_ref().is_some_and(is_duplicate) {
                 return Err(duplicate().into());
             }
         }
@@ -131,7 +131,7 @@ fn has_numbered_twin(
     }
     let (mut after, spent_before) = (first.clone(), env.spent());
     while let Some(place) = next_place_in_use(log.view(context.store), first, &after, context.snapshot)? {
-        if claim_place(env, log, data, txns, context, &place)?.1.is_some() {
+        if claim_place(env, log, data, txns, context, &place, false)?.1.is_some() {
             return Ok(true);
         }
         env.charge(1);
@@ -151,11 +151,16 @@ fn claim_place(
     txns: &mut Transactions,
     context: Context<'_>,
     place: &DocumentKey,
+    may_be_twin: bool,
 ) -> Result<(Version, Option<Document>)> {
     let latest = txns.claim(env, log, data, context, place)?;
     env.charge(rows_in(latest.body.as_ref().map_or(0, Document::len)));
     let occupant = match txns.own_writes(context.attempt).and_then(|own| own.edits.get(place)) {
         Some(edit) => edit.after.clone(),
+        // It has another shard key, so a twin can go beside it. It may be this very document's copy, which no wait would remove.
+        None if may_be_twin && latest.body.as_ref().is_some_and(|it| context.collection.is_arriving(it)) => {
+            latest.body.clone()
+        }
         None if is_taken(env, context, &latest)? => latest.body.clone(),
         None => None,
     };
