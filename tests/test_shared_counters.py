@@ -94,6 +94,16 @@ def test_open_transactions_share_a_counter_and_each_snapshot_is_exact(cluster, c
     assert seen == [(9, 10), (5, 14), (5, 14), (4, 14)]
 
 
+def test_an_increment_that_names_the_simple_collation_shares(sharded, keys, begin):
+    sessions = [begin(), begin()]
+    take(sharded, keys[0], 1)
+    for session in sessions:
+        sharded.update_one({"_id": keys[0]}, {"$inc": {"n": 1}}, collation={"locale": "simple"}, session=session)
+    for session in sessions:
+        session.commit_transaction()
+    assert count(sharded, keys[0]) == 11
+
+
 @pytest.mark.parametrize("first_commits", [True, False])
 def test_a_guard_that_depends_on_another_transaction_waits_for_its_outcome(sharded, keys, begin, first_commits):
     first, second = begin(), begin()

@@ -88,3 +88,19 @@ fn of_two_upserts_with_long_searches_one_inserts() {
     }
     assert_eq!(ids(&mut primary, rawdoc! { "job": "new" }).len(), 1);
 }
+
+#[test]
+fn a_successor_makes_the_rest_of_the_room_unasked() {
+    let mut primary = full_log();
+    primary.shard.tune(&ShardConfig { rows_per_turn: 64, required_format: NEWEST_FORMAT, ..ShardConfig::default() });
+    primary.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    let request = primary.alone(report());
+    primary.send(request);
+    while ids(&mut primary, rawdoc! { "_id": -1 }).is_empty() {
+        primary.pass(1);
+    }
+    primary.fail_over();
+    assert!(!ids(&mut primary, rawdoc! { "_id": ENTRIES - 11 }).is_empty(), "it should have had more to do");
+    primary.pass(2000);
+    assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter([-1].into_iter().chain(ENTRIES - 10..ENTRIES)));
+}
