@@ -111,3 +111,18 @@ def test_short_words_are_sought_beside_the_largest_documents(db):
     notes = ["LATE", "late again " * (1 << 20), "опоздал " * (1 << 19), [f"tag{number}" for number in range(600_000)]]
     claims.insert_many({"_id": id, "note": note} for id, note in enumerate(notes))
     assert claims.distinct("_id", {"note": {"$in": ["late", "lost"]}}) == [0]
+
+
+@pytest.mark.parametrize("write", [pymongo.UpdateOne, pymongo.UpdateMany])
+def test_a_bad_collation_fails_only_its_own_statement(db, write):
+    writes = [write({"site": "oslo"}, {"$inc": {"n": 1}}, upsert=True, collation=it) for it in ({"locale": "zz"}, None)]
+    for pallets in (two_ranges(db, "site", collation=CASELESS), db.missing):
+        with pytest.raises(pymongo.errors.BulkWriteError, match="is invalid in") as caught:
+            pallets.bulk_write(writes, ordered=False)
+        assert [error["index"] for error in caught.value.details["writeErrors"]] == [0] and pallets.find_one()["n"] == 1
+
+
+def test_a_collated_time_series_is_sharded_by_the_fields_of_its_own_index(db):
+    readings = db.create_collection("readings", timeseries={"timeField": "at", "metaField": "site"}, collation=CASELESS)
+    db.client.admin.command("shardCollection", readings.full_name, key={"site": 1, "at": 1}, collation=SIMPLE)
+    assert set(readings.index_information()) == {"site_1_at_1", "site_1_at_1_simple"}

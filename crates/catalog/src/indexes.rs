@@ -343,6 +343,10 @@ impl CollectionEntry {
             let (path, kind) = element?;
             name.push(format!("{path}_{}", kind.as_str().unwrap_or("1")));
         }
+        // A collated index cannot serve the key, but may have the name, as a time series' own does.
+        if specs.iter().any(|(_, spec)| spec.name() == name.join("_") && !spec.collation().is_simple()) {
+            name.push("simple".to_owned());
+        }
         let mut spec = rawdoc! { "key": key.as_document().to_owned(), "name": name.join("_") };
         if unique {
             spec.append(cstr!("unique"), true);

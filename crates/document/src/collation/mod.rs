@@ -66,6 +66,13 @@ impl Collation {
         attached.finish()
     }
 
+    /// For a collation that `parse` refuses: a filter that fails with the same error, wherever it is parsed.
+    pub fn failing_filter(given: &RawDocument) -> RawDocumentBuf {
+        let mut filter = Writer::new();
+        filter.field(FIELD, given.into());
+        filter.finish()
+    }
+
     /// The filter as it was before `attach`.
     pub fn detach(filter: &RawDocument) -> RawDocumentBuf {
         let (mut rest, attached) = (Writer::new(), usize::from(Self::of_filter(filter).is_some()));

@@ -55,6 +55,9 @@ impl Parser {
                     self.need_whole_document(name)?;
                     Condition::Special(Special::Text(TextSearch::parse(operand)?.into()))
                 }
+                crate::collation::FIELD if let Some(Err(error)) = operand.document().map(crate::Collation::parse) => {
+                    return Err(error);
+                }
                 // Rewriting makes these four.
                 "$geoNear" if self.refusal.is_none() => {
                     Condition::Special(Special::Near(Near::parse_stage(operand)?.into()))

@@ -5,7 +5,7 @@ use waybill_document::{Code, Error, Variables};
 use waybill_protocol::{Document, Query};
 use waybill_router::{Advice, Operation, Result, WriteOp, WriteOutcome};
 
-use super::reads::{collated, hint, listing_cursor_option};
+use super::reads::{collated_statement, hint, listing_cursor_option};
 use super::variables;
 use super::writes::{affected, update_document, update_op};
 use crate::arguments::Arguments;
@@ -122,13 +122,16 @@ fn read_statement(statement: &Document) -> Result<(Verb, u64, WriteOp), Error> {
         (Verb::Insert, place, WriteOp::Insert(fields.required("document")?))
     } else if let Some(place) = fields.optional("update")? {
         let (filter, sort) = (fields.required("filter")?, fields.nonempty("sort")?);
-        let query = Query { filter: collated(filter, &mut fields)?, sort, hint: hint(&mut fields)? };
+        let query = Query { filter: collated_statement(filter, &mut fields)?, sort, hint: hint(&mut fields)? };
         let update = update_document(fields.required("updateMods")?, &mut fields)?;
         (Verb::Update, place, update_op(query, update, fields.flag("upsert")?, fields.flag("multi")?)?)
     } else {
         let place = fields.required("delete")?;
-        let query =
-            Query { filter: collated(fields.required("filter")?, &mut fields)?, sort: None, hint: hint(&mut fields)? };
+        let query = Query {
+            filter: collated_statement(fields.required("filter")?, &mut fields)?,
+            sort: None,
+            hint: hint(&mut fields)?,
+        };
         (Verb::Delete, place, WriteOp::Delete { query, multi: fields.flag("multi")?, image: false })
     };
     fields.finish()?;

@@ -265,6 +265,16 @@ pub(super) fn collated(filter: Document, arguments: &mut Arguments) -> Result<Do
     Ok(collation(arguments)?.map(|it| it.attach(trusted(&filter)).into_bytes().into()).unwrap_or(filter))
 }
 
+/// As `collated`, for one statement of a batch, which a bad collation fails alone.
+pub(super) fn collated_statement(filter: Document, arguments: &mut Arguments) -> Result<Document, Error> {
+    match arguments.peek("collation").and_then(|given| given.as_document()) {
+        Some(given) if Collation::parse(given).is_err() => {
+            Ok(Collation::failing_filter(arguments.required("collation")?).into_bytes().into())
+        }
+        _ => collated(filter, arguments),
+    }
+}
+
 /// As `Query::hint` holds it.
 pub(super) fn hint(arguments: &mut Arguments) -> Result<Option<Document>, Error> {
     arguments.refuse_null(&["hint"])?;

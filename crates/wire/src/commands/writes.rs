@@ -7,7 +7,7 @@ use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 use super::buckets::Series;
-use super::reads::{collated, hint};
+use super::reads::{collated, collated_statement, hint};
 use super::variables::{self, Binding};
 use crate::arguments::Arguments;
 use crate::call::Call;
@@ -68,7 +68,7 @@ pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Re
 pub(super) fn read_update(statement: &Document) -> Result<WriteOp, Error> {
     let mut fields = Arguments::of("update.updates", statement)?;
     let query = Query {
-        filter: collated(fields.required("q")?, &mut fields)?,
+        filter: collated_statement(fields.required("q")?, &mut fields)?,
         sort: fields.nonempty("sort")?,
         hint: hint(&mut fields)?,
     };
@@ -114,7 +114,8 @@ pub(super) async fn delete(call: &mut Call<'_>, operation: &mut Operation) -> Re
 
 pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
     let mut fields = Arguments::of("delete.deletes", statement)?;
-    let query = Query { filter: collated(fields.required("q")?, &mut fields)?, sort: None, hint: hint(&mut fields)? };
+    let query =
+        Query { filter: collated_statement(fields.required("q")?, &mut fields)?, sort: None, hint: hint(&mut fields)? };
     let limit: i64 = fields.required("limit")?;
     fields.finish()?;
     if !matches!(limit, 0 | 1) {
