@@ -33,6 +33,19 @@ def test_bypassing_validation_stores_no_measurement_without_a_date(db):
     assert db.command("insert", "readings", documents=[{"_id": 3}], allowTwins=True, bypassDocumentValidation=True)["n"] == 1
 
 
+@pytest.mark.parametrize("taken", ["s2", "s2" * 10_000], ids=["short", "long"])
+def test_a_duplicate_key_error_names_the_item_that_is_taken(db, taken):
+    crates = db.create_collection("crates", collation=CASELESS)
+    crates.insert_many([{"_id": 1, "seals": ["s1", taken]}, second := {"_id": 2, "seals": ["s0", taken.upper(), "s9"]}])
+    with fails(11000) as building:
+        crates.create_index("seals", unique=True)
+    crates.delete_one({"_id": 2})
+    crates.create_index("seals", unique=True)
+    with fails(11000) as inserting:
+        crates.insert_one(second)
+    assert building.value.details["keyValue"] == inserting.value.details["keyValue"] == {"seals": taken.upper()}
+
+
 @pytest.mark.parametrize("change", [lambda it: it.drop(), lambda it: it.rename("archive"), lambda it: it.drop_indexes()])
 def test_a_transaction_notices_the_loss_of_an_index_that_it_asked_for(routers, change):
     ours, theirs = (db.shipments for db in routers)

@@ -65,7 +65,7 @@ fn an_index_has_a_normal_form_and_names_its_duplicates() {
     let repeated = keys(rawdoc! { "a": [{ "b": 1 }, { "b": [2, 1] }] });
     assert_eq!((repeated.keys.len(), repeated.multikey), (2, true));
 
-    let error = index.duplicate_key_error("d.c", &rawdoc! { "a": { "b": "x" } });
+    let error = index.duplicate_key_error("d.c", &rawdoc! { "a": { "b": "x" } }, None);
     assert_eq!(
         error.message,
         r#"E11000 duplicate key error collection: d.c index: a.b_1_c_-1 dup key: { a.b: "x", c: null }"#

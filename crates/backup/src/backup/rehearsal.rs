@@ -176,15 +176,17 @@ impl Rules {
         let shard_key =
             shard_key.or_else(|it| omissions.excuse(&self.namespace, Omitted::ShardKey, it).map(|()| None))?;
         if !is_first(KeyDigest::of(0, &[&id[..], &shard_key.unwrap_or_default()].concat())) {
-            return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document));
+            return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document, None));
         }
         let mut entry_bytes = EntryBytes::new(&id);
         for (number, index) in (1..).zip(&self.indexes) {
             let mut with_index = |mut entry_bytes: EntryBytes| {
                 let keys = index.keys(document)?;
                 entry_bytes.add(&keys)?;
-                if index.is_unique() && !keys.keys.iter().all(|key| is_first(KeyDigest::of(number, key))) {
-                    return Err(index.duplicate_key_error(&self.namespace, document));
+                if index.is_unique()
+                    && let Some(taken) = keys.keys.iter().find(|key| !is_first(KeyDigest::of(number, key)))
+                {
+                    return Err(index.duplicate_key_error(&self.namespace, document, Some(taken)));
                 }
                 Ok(entry_bytes)
             };

@@ -21,7 +21,8 @@ fn use_in_every_way(spec: &RawDocument, document: &RawDocument) {
         Filter::parse(spec.get_document("q").or(spec.get_document("filter")).unwrap_or(spec)).unwrap_or_default();
     let _ = (filter.matches(document), plan(&filter, None, None, &[]));
     let _ = Sort::parse(spec).map(|sort| sort.key(document));
-    let _ = IndexSpec::parse(spec).map(|index| (index.keys(document), index.duplicate_key_error("n", document)));
+    let _ =
+        IndexSpec::parse(spec).map(|index| (index.keys(document), index.duplicate_key_error("n", document, Some(&[]))));
     key::encode(spec.into(), &mut Vec::new()).unwrap();
     compare(spec.into(), document.into()).unwrap();
     let update = Update::parse(spec);

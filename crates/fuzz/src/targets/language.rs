@@ -61,7 +61,8 @@ fn ask(case: &RawDocument, documents: &[&RawDocument]) {
         let _ = filter.matches(document);
         let _ = sort.as_ref().map(|sort| sort.key(document));
         let _ = pattern.as_ref().map(|pattern| pattern.shard_key(document));
-        let _ = index.as_ref().map(|index| (index.keys(document), index.duplicate_key_error("d.c", document)));
+        let _ =
+            index.as_ref().map(|index| (index.keys(document), index.duplicate_key_error("d.c", document, Some(&[]))));
         projection.iter().for_each(|projection| check(projection.apply(document, &filter)));
         update.iter().for_each(|update| check(update.apply(document, &filter, &CONTEXT)));
     }

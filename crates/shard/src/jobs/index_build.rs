@@ -280,7 +280,11 @@ fn build_step(
                     Err(Halt::Store(error)) => return Err(error),
                     Err(_) => return Ok(stop_here()),
                     Ok(_) => {
-                        let error = index.spec.duplicate_key_error(&collection.definition.namespace, trusted(body));
+                        let error = index.spec.duplicate_key_error(
+                            &collection.definition.namespace,
+                            trusted(body),
+                            Some(entry.key()),
+                        );
                         return Ok(Stepped::Failed(index.id, error));
                     }
                 }

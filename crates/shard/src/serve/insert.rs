@@ -168,5 +168,9 @@ fn claim_place(
 }
 
 fn duplicate_id(collection: &CollectionState, document: &Document) -> waybill_document::Error {
-    waybill_document::IndexSpec::primary().duplicate_key_error(&collection.definition.namespace, trusted(document))
+    waybill_document::IndexSpec::primary().duplicate_key_error(
+        &collection.definition.namespace,
+        trusted(document),
+        None,
+    )
 }

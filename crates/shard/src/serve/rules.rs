@@ -169,7 +169,8 @@ pub(super) fn check_unique<'a>(
         dead_entries += holder.dead_entries_passed;
         env.charge(1 + holder.dead_entries_passed / KEYS_PER_ROW);
         if holder.document.is_some() {
-            return Err(index.spec.duplicate_key_error(&collection.definition.namespace, trusted(document)).into());
+            let namespace = &collection.definition.namespace;
+            return Err(index.spec.duplicate_key_error(namespace, trusted(document), Some(entry.key())).into());
         } else if holder.released_at > context.snapshot {
             return Err(conflict());
         }

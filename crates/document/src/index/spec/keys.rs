@@ -98,12 +98,7 @@ impl IndexSpec {
                         seen.note_values(document.into(), values.iter().copied().chain([id]));
                         if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
                             work::charge(work::ENTRY_WORK);
-                            let mut key = Vec::with_capacity(48);
-                            self.pattern
-                                .fields
-                                .iter()
-                                .zip(values)
-                                .for_each(|(field, value)| field.append(*value, &mut key));
+                            let key = self.key_of(values);
                             bytes += key.len();
                             keys.push(key);
                         }
@@ -130,18 +125,27 @@ impl IndexSpec {
         })
     }
 
-    /// The error for a document that this index refuses. Of several keys, it shows the first.
-    pub fn duplicate_key_error(&self, namespace: &str, document: &RawDocument) -> Error {
-        let mut first = None;
+    fn key_of(&self, values: &[Value]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(48);
+        self.pattern.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+        key
+    }
+
+    /// The error for a document that this index refuses. Of several keys, it shows the one that is stored as `taken`, or else the first.
+    pub fn duplicate_key_error(&self, namespace: &str, document: &RawDocument, taken: Option<&[u8]>) -> Error {
+        let (mut shown, mut is_found) = (None, false);
         // A document whose keys cannot be listed is never a duplicate.
-        let _ = work::bounded(|| {
+        let _ = self.collation().bounded(|| {
             for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
-                first.get_or_insert_with(|| {
-                    ValueBuf::document(self.pattern.paths().zip(values.iter().map(|value| value.or_null())))
-                });
+                let is_taken =
+                    !is_found && taken.is_some_and(|taken| *long::stored_key(&self.key_of(values)) == *taken);
+                is_found |= is_taken;
+                if is_taken || shown.is_none() {
+                    shown = Some(ValueBuf::document(self.pattern.paths().zip(values.iter().map(|it| it.or_null()))));
+                }
             })
         });
-        let key = first.unwrap_or_else(|| Value::EMPTY_DOCUMENT.into());
+        let key = shown.unwrap_or_else(|| Value::EMPTY_DOCUMENT.into());
         let mut details = Writer::new();
         details.field("keyPattern", self.pattern.as_document().into());
         details.field("keyValue", key.view());
