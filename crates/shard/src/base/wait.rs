@@ -86,6 +86,8 @@ pub(crate) struct Surveyed {
 /// How far an upsert has searched a capped collection.
 #[derive(Clone, Default)]
 pub(crate) struct Sweep {
+    /// The one time that it reads at, until it has passed every document that was there then.
+    pub(crate) time: Option<Timestamp>,
     pub(crate) next_position: Option<i64>,
     /// The first match so far, and its `{_id}`.
     pub(crate) first: Option<(Rank, Document)>,

@@ -217,7 +217,13 @@ pub(super) fn upsert(
             return Ok(executed);
         }
     }
-    let found = sweep_for(env, log, data, txns, context, target, progress.sweep.get_or_insert_default())?;
+    progress.sweep.take_if(|sweep| sweep.time.is_some_and(|time| time < log.horizon()));
+    let sweep = progress.sweep.get_or_insert_with(|| {
+        let time = log.clock();
+        log.read_at(env, time);
+        Box::new(Sweep { time: Some(time), ..Sweep::default() })
+    });
+    let found = sweep_for(env, log, data, txns, context, target, sweep)?;
     let upsert = found.is_none().then_some(*new_id);
     // No document has the new `_id` yet, so a search that is confined to that finds nothing at once.
     let only = found.unwrap_or_else(|| rawdoc! { "_id": ObjectId::from_bytes(*new_id) }.into_bytes().into());
@@ -232,7 +238,8 @@ pub(super) fn upsert(
     Ok(executed)
 }
 
-/// The `{_id}` of the first match. It goes by position, a slice at a time, and so meets all that is inserted meanwhile.
+/// The `{_id}` of the first match. It goes by position, a slice at a time: through the documents as they were when it began,
+/// and then through all that have been inserted since.
 fn sweep_for(
     env: &mut Env,
     log: &Log,
@@ -255,9 +262,9 @@ fn sweep_for(
         rank.sort_key.cmp(&other.sort_key).then(by_entry).is_lt()
     };
     // A search that must wait for the disk may have passed over some documents, so its step does not count.
-    let mut next = sweep.clone();
+    let (mut next, reading) = (sweep.clone(), sweep.time.map_or(context, |time| context.at(time)));
     let has_more = !is_settled(sweep)
-        && visit_from(env, log, data, txns, context, sweep.next_position, &mut |key, body| {
+        && visit_from(env, log, data, txns, reading, sweep.next_position, &mut |key, body| {
             if search.filter.matches(trusted(&body))?
                 && let Some(rank) = rank_of(&search, hinted, key, &body)?
                 && next.first.as_ref().is_none_or(|(best, _)| precedes(&rank, best))
@@ -270,7 +277,7 @@ fn sweep_for(
         })?;
     *sweep = next;
     env.charge(rows_in(meter.read()));
-    if has_more && !is_settled(sweep) {
+    if (has_more || sweep.time.take().is_some()) && !is_settled(sweep) {
         env.note_long(rows);
         return Err(Wait::Until(env.now().instant).into());
     }

@@ -104,3 +104,21 @@ fn a_successor_makes_the_rest_of_the_room_unasked() {
     primary.pass(2000);
     assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter([-1].into_iter().chain(ENTRIES - 10..ENTRIES)));
 }
+
+#[test]
+fn an_upserts_long_search_misses_no_match_that_passes_behind_it() {
+    for steps in [0, 1, 2, 4, 8, 16] {
+        let mut primary = full_log();
+        let mark = |id: i32, current: bool| update(rawdoc! { "_id": id }, rawdoc! { "$set": { "current": current } });
+        primary.write(mark(ENTRIES - 1, true));
+        primary.pass(100);
+        let target = Target { query: query(rawdoc! { "current": true }), only: None };
+        let seen = bytes(rawdoc! { "u": { "$inc": { "seen": 1 } } });
+        let request = primary.alone(Change::Update { target, update: seen, upsert: Some([1; 12]), image: None });
+        let upsert = primary.send(request);
+        primary.pass(steps);
+        primary.write(mark(0, true));
+        primary.write(mark(ENTRIES - 1, false));
+        assert!(matches!(result(primary.await_answer(upsert)), StatementResult::Done { matched: true, .. }));
+    }
+}
