@@ -102,7 +102,7 @@ fn a_successor_makes_the_rest_of_the_room_unasked() {
     primary.fail_over();
     assert!(!ids(&mut primary, rawdoc! { "_id": ENTRIES - 11 }).is_empty(), "it should have had more to do");
     primary.pass(2000);
-    assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter([-1].into_iter().chain(ENTRIES - 10..ENTRIES)));
+    assert_eq!(ids(&mut primary, rawdoc! {}), Vec::from_iter((ENTRIES - 10..ENTRIES).chain([-1])));
 }
 
 #[test]
