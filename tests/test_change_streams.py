@@ -240,6 +240,21 @@ def test_renames_and_drops_invalidate_the_streams_of_their_names(client, db):
         assert kinds(take(stream, 3)) == ["insert", "drop", "invalidate"]
 
 
+def test_a_transactions_collections_are_created_with_it_and_before_its_writes(client, db):
+    db.tenants.insert_one({"_id": 0})
+    with db.watch(show_expanded_events=True) as stream, client.start_session() as session:
+        with session.start_transaction():
+            db.create_collection("empty", session=session).create_index("n", unique=True, session=session)
+            db.implicit.insert_one({"_id": 1}, session=session)
+        db.list_collection_names()
+        db.tenants.delete_one({})
+        *together, last = take(stream, 5)
+    assert kinds([*together, last]) == ["create", "createIndexes", "create", "insert", "delete"]
+    assert {(event["clusterTime"], event["lsid"]["id"]) for event in together} == {(together[0]["clusterTime"], together[3]["lsid"]["id"])}
+    with db.watch(show_expanded_events=True, resume_after=together[0]["_id"]) as stream:
+        assert take(stream, 4) == [*together[1:], last]
+
+
 def test_expanded_events_show_changes_of_definition(db):
     db.first.insert_one({})
     with db.watch(show_expanded_events=True) as stream:

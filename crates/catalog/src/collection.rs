@@ -61,6 +61,8 @@ pub struct CollectionEntry {
     pub stage: Stage,
     /// While it is provisional: the transaction whose `create` or `createIndexes` made it, and which alone may insert into it.
     pub creator: Option<TransactionId>,
+    /// While it is provisional: its group tells change streams of its creation, so the catalog must not.
+    pub is_announced: bool,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
     /// `$out` is filling it, or has abandoned it. Its name cannot tell, since a user may choose any.
@@ -138,6 +140,7 @@ impl CollectionEntry {
             is_temporary: false,
             is_unused: false,
             creator: None,
+            is_announced: false,
             modifications: 0,
             is_abridged: false,
         }
@@ -280,11 +283,11 @@ impl CollectionEntry {
 
     /// Once the group of a provisional collection has used it.
     pub fn confirmed(&self) -> Self {
-        Self { stage: Stage::Ready, creator: None, ..self.revised() }
+        Self { stage: Stage::Ready, creator: None, is_announced: false, ..self.revised() }
     }
 
     pub fn begin_drop(&self) -> Self {
-        Self { stage: Stage::Dropping, creator: None, ..self.redefined() }
+        Self { stage: Stage::Dropping, creator: None, is_announced: false, ..self.redefined() }
     }
 
     /// `time` is later than every write to the collection. The entry remembers where its receipts are.
@@ -443,6 +446,9 @@ impl CollectionEntry {
                 bson::RawBinaryRef { subtype: bson::spec::BinarySubtype::Generic, bytes: &encode(creator) },
             );
         }
+        if self.is_announced {
+            document.append(cstr!("announced"), true);
+        }
         if self.is_unused {
             document.append(cstr!("unused"), true);
         }
@@ -517,6 +523,7 @@ impl CollectionEntry {
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,
+            is_announced: document.get_bool("announced").unwrap_or(false),
             creator: document
                 .get_binary("creator")
                 .ok()

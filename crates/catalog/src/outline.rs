@@ -134,8 +134,9 @@ impl DefinitionChange {
                 let kind = DefinitionKind::Rename { to: after.namespace.to_owned() };
                 changes.push(Self { namespace: from, ..change(kind, Some(description)) });
             }
-            // A provisional collection may never come to exist, and by when that is known it has had changes.
             (_, "dropped" | "dropping" | "provisional") => {}
+            // Its group has recorded the creation, at the write that made the collection exist.
+            (Some(before), _) if field(before.document, "announced").is_some() => {}
             (before, _) => {
                 let before = before.filter(|before| field(before.document, "creator").is_none());
                 let alterations = after.alterations_since(before)?.into_iter();

@@ -18,6 +18,8 @@ pub struct VersionGate(u32);
 impl VersionGate {
     /// Resume tokens name the histories that have begun again since a vouching.
     pub const HISTORY_ERAS: Self = Self(31);
+    /// The group of a provisional collection records its creation, at its first write.
+    pub const ANNOUNCED_CREATIONS: Self = Self(31);
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
     /// `validate` asks for an index as it is stored. Before, it counts one by an ordinary hint, which must then be obeyed.

@@ -80,9 +80,9 @@ impl Event {
         if ![Some(document_key), description, before, after].into_iter().flatten().all(is_well_formed) {
             return Err(unexpected_reply());
         }
+        let transaction = transaction.filter(|_| position.is_of_transaction());
         if !record.collection.is_system() {
             let namespace = record.namespace.to_owned();
-            let transaction = transaction.filter(|_| position.is_of_transaction());
             push(Self { position, namespace, transaction, date, body: Body::Document(row), plain: OnceLock::new() });
             return Ok(());
         }
@@ -92,13 +92,20 @@ impl Event {
             push(Self {
                 position,
                 namespace,
-                transaction: None,
+                transaction,
                 date,
                 body: Body::Definition(change),
                 plain: OnceLock::new(),
             });
         }
         Ok(())
+    }
+
+    /// That of its row, from which alone a merge can find it again.
+    pub(crate) fn row_position(&self) -> Position {
+        let place_bytes = if matches!(self.body, Body::Definition(_)) { size_of::<u16>() } else { 0 };
+        let Position { time, order } = &self.position;
+        Position { time: *time, order: order.slice(..order.len() - place_bytes) }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -174,7 +181,8 @@ impl Event {
         };
         match &self.body {
             Body::Definition(change) if presentation.is_expanded || ends_a_name(change) => {
-                Ok(Some(show_definition(begin(change.kind.name(), change.collection), change, presentation)))
+                let event = show_definition(begin(change.kind.name(), change.collection), change, presentation);
+                Ok(Some(with_transaction(event, self.transaction)))
             }
             Body::Definition(_) => Ok(None),
             Body::Document(row) => {
@@ -255,10 +263,14 @@ fn show_document(
             (_, None) => event.append(name, RawBsonRef::Null),
         }
     }
-    if let Some(TransactionId { session, number }) = record.transaction {
+    Ok(with_transaction(event, record.transaction))
+}
+
+fn with_transaction(mut event: RawDocumentBuf, transaction: Option<TransactionId>) -> RawDocumentBuf {
+    if let Some(TransactionId { session, number }) = transaction {
         let id = RawBinaryRef { subtype: BinarySubtype::Uuid, bytes: &session.0 };
         event.append(cstr!("txnNumber"), number.cast_signed());
         event.append(cstr!("lsid"), RawDocumentBuf::from_iter([(cstr!("id"), RawBsonRef::Binary(id))]));
     }
-    Ok(event)
+    event
 }

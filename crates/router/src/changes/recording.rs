@@ -163,6 +163,9 @@ fn heir_of(
         return Ok(Some(GroupId::CATALOG));
     }
     let change: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+    if change.collection.is_system() {
+        return Ok(Some(GroupId::CATALOG));
+    }
     // A collection that has been dropped may have had any zone.
     let Some(map) = maps.get(&change.collection) else { return Ok(heirs.in_all(heirs.zones())) };
     let mut zones = map.zones_of(trusted(change.document_key));

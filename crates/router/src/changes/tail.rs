@@ -79,11 +79,9 @@ impl Tail {
         let (first, mut bytes) = (self.events.partition_point(|event| event.position < *from), 0);
         for (passed, event) in self.events.range(first..).enumerate() {
             // Never among the events of one row of the catalog, which a merge could not go on from.
-            let is_new_time = || self.events[first + passed - 1].position.time < event.position.time;
-            if (passed >= TAKEN_EVENTS_MAX || bytes >= TAKEN_BYTES_MAX)
-                && (event.transaction.is_some() || is_new_time())
-            {
-                (taken.next, taken.ends_at) = (event.position.clone(), None);
+            let is_new_row = || self.events[first + passed - 1].position < event.row_position();
+            if (passed >= TAKEN_EVENTS_MAX || bytes >= TAKEN_BYTES_MAX) && is_new_row() {
+                (taken.next, taken.ends_at) = (event.row_position(), None);
                 break;
             }
             if event.is_within(watched) {

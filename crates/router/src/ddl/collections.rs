@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
+use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, VersionGate};
 
 use super::describe::CollectionInfo;
 use super::global::Builder;
@@ -145,6 +145,8 @@ impl Ddl {
             _ => self.choose_group(groups, id).await,
         };
         let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(dropped)))?;
+        entry.is_announced = entry.stage == Stage::Provisional
+            && VersionGate::ANNOUNCED_CREATIONS.is_open_at(self.cluster_version().await?);
         self.admit_import(&entry).await?;
         if dropped.was_view() {
             entry.placed_at = entry.placed_at.max(self.tick());

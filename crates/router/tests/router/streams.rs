@@ -156,6 +156,39 @@ fn a_half_decided_transaction_comes_whole_before_a_drop_or_a_rename() {
 }
 
 #[test]
+fn a_creation_precedes_the_earliest_write_though_that_is_decided_last() {
+    const NEW: &str = "freight.new";
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    let put = async |client: Client, key: i32| {
+        let mut operation = client.begin().await.unwrap();
+        assert!(operation.write(NEW, vec![insert(rawdoc! { "_id": key })], true).await.unwrap()[0].result.is_ok());
+        operation.succeed()
+    };
+    cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+    let within = Mode::Transaction { number: id(1).number, start: false, at: None };
+    let token = cluster.run(0, async move |client| put(client.in_mode(id(1).session, within), 1).await);
+    cluster.lose(|_, request| match request {
+        Request::Commit(CommitRequest::Decide(_)) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.commit(0, id(1), token).unwrap();
+    cluster.run(0, async move |client| put(client, 2).await);
+    [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
+    cluster.heal();
+    cluster.pass_until(Cluster::is_quiet);
+    let events = cluster.run(1, async |client| {
+        let watched = Watched { name: NEW.into(), has_internal: false };
+        let (start, expanded) =
+            (StreamStart::ResumeAfter(opening), Presentation { is_expanded: true, ..Default::default() });
+        let batching = Batching { size: Some(0), ..Batching::default() };
+        let batch = client.begin().await?.watch(STOCK, watched, start, expanded, &[], batching).await?;
+        drain(client, batch).await
+    });
+    assert_eq!(summary(&events.unwrap()), ["create new", "insert new 1", "insert new 2"]);
+}
+
+#[test]
 fn recording_that_begins_between_two_decisions_shows_neither() {
     let mut cluster = Cluster::with_stock();
     let before = cluster.worker(0).cluster_time();

@@ -9,6 +9,7 @@
 //! Records    C, time, order                           a change, while recording is on; see `changes`
 //!            D                                        how far back the changes go
 //!            D, 0                                     the names that prepared changes will need
+//!            D, 1, collection                         a provisional collection whose creation is to be recorded
 //!            N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
 //!            O                                        the capped collections that have evictions to come; see `overfull`
@@ -66,6 +67,7 @@ pub(crate) const CHANGES: [&[u8]; 2] = [b"C", b"D"];
 pub(crate) const CHANGE_HISTORY: &[u8] = b"D";
 pub(crate) const DEPARTED: &[u8] = b"D\0";
 pub(crate) const OVERFULL: &[u8] = b"O";
+pub(crate) const CREATIONS: [&[u8]; 2] = [b"D\x01", b"D\x02"];
 pub(crate) const VERSION: &[u8] = b"V";
 #[cfg(feature = "next-format")]
 pub(crate) const SURVEYS: &[u8] = b"V\0";
@@ -270,6 +272,10 @@ pub(crate) fn index_state(collection: CollectionId, index: IndexId) -> Vec<u8> {
 
 pub(crate) fn index_contents(collection: CollectionId, index: IndexId) -> Vec<u8> {
     [&index_state(collection, index)[..], &[0]].concat()
+}
+
+pub(crate) fn creation(id: CollectionId) -> Vec<u8> {
+    [CREATIONS[0], &id.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn copy(id: CollectionId) -> Vec<u8> {

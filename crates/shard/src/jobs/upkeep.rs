@@ -41,7 +41,7 @@ impl Jobs {
         scheduler.query_open(env, log, txns);
         scheduler.report_doubts(env, log, txns);
         txns.upkeep(env);
-        data.changes_mut().upkeep(env, log, |id| txns.prepared().is_writing_to(id));
+        data.keep_up_changes(env, log, |id| txns.prepared().is_writing_to(id));
         if now >= self.history_due {
             self.history_due = now + (env.config().history / 4).min(Duration::from_secs(1));
             advance_horizon(env, log, txns, scheduler);

@@ -100,6 +100,7 @@ fn install(
         let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches, copy.known_in);
         if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
             log.put_record(keys::copy(id), copy);
+            data.expect_creation(log, id, &install.collection.namespace, copy);
         }
     }
     if data.changes().is_recording() && data.collections().live(id).is_some_and(|it| it.definition.is_suspended()) {

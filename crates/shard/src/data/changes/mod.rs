@@ -4,6 +4,7 @@
 //! is missing. Copying a range and sweeping it away are no client's changes, and are not recorded.
 
 mod catalog;
+mod creations;
 mod description;
 mod history;
 mod record;
@@ -16,6 +17,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
+use self::creations::Creation;
 use self::history::History;
 pub(crate) use self::history::SPARE_BYTES_MIN;
 pub(crate) use self::record::Author;
@@ -36,12 +38,18 @@ pub(crate) struct Changes {
     nonce: Option<HistoryNonce>,
     /// Collections that were dropped or suspended while a prepared transaction had still to write to them.
     departed: BTreeMap<CollectionId, Departed>,
+    creations: BTreeMap<CollectionId, Creation>,
 }
 
 impl Changes {
     pub(super) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
         let departed = store.get(Table::Records, keys::DEPARTED)?.as_deref().map(decode_row).transpose()?;
-        Ok(Self { history: History::load(env, store)?, nonce: None, departed: departed.unwrap_or_default() })
+        Ok(Self {
+            history: History::load(env, store)?,
+            nonce: None,
+            departed: departed.unwrap_or_default(),
+            creations: creations::load(store)?,
+        })
     }
 
     pub(crate) fn is_recording(&self) -> bool {
@@ -114,7 +122,7 @@ impl Changes {
     }
 
     /// Lets go of what is too old or too much, and stops recording if nobody wants it.
-    pub(crate) fn upkeep(&mut self, env: &Env, log: &mut Log, is_being_written: impl Fn(CollectionId) -> bool) {
+    fn upkeep(&mut self, env: &Env, log: &mut Log, is_being_written: impl Fn(CollectionId) -> bool) {
         self.history.take_if(|history| !history.upkeep(env, log));
         if self.departed.extract_if(.., |&id, _| !is_being_written(id)).count() > 0 {
             self.save_departed(log);
@@ -145,6 +153,16 @@ impl Data {
 
     pub(crate) fn changes_mut(&mut self) -> &mut Changes {
         &mut self.changes
+    }
+
+    pub(crate) fn keep_up_changes(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        is_being_written: impl Fn(CollectionId) -> bool,
+    ) {
+        self.changes.upkeep(env, log, &is_being_written);
+        self.forget_creations(log, is_being_written);
     }
 
     /// Whether no client can ever have changed anything here.

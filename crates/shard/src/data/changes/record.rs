@@ -103,6 +103,7 @@ impl Data {
         let (attempt, date) =
             (author.map(|it| it.attempt), author.and_then(|it| it.date).unwrap_or_else(|| env.date()));
         let (key, collection) = (&edit.stored.key, edit.stored.key.collection());
+        self.record_creation(env, log, collection, time, date, author);
         let (live, departed) = (self.collections.live(collection), self.changes.departed.get(&collection));
         let was_orphan = match live {
             Some(held) => is_over_orphan(held, edit),
