@@ -218,6 +218,21 @@ def test_a_large_event_is_split_and_can_be_resumed_in_the_middle(db):
         assert take(stream, 1) == [second]
 
 
+@pytest.mark.parametrize("last", ["collection", "view", "renamed"])
+def test_a_database_that_was_emptied_is_dropped_once(client, db, last):
+    db.create_collection("a", **({"viewOn": "b"} if last == "view" else {}))
+    if last == "renamed":
+        client.admin.command("renameCollection", db.a.full_name, to=f"{db.name}_other.a")
+        client.drop_database(f"{db.name}_other")
+    db.a.drop()
+    with client.watch([{"$match": {"ns.db": db.name}}]) as everything, db.watch() as stream:
+        client.drop_database(db)
+        client.drop_database(db)
+        db.a.insert_one({})
+        assert kinds(take(everything, 1) + take(stream, 1)) == ["dropDatabase"] * 2
+        assert kinds(take(everything, 1) + take(stream, 1)) == ["insert", "invalidate"]
+
+
 def test_renames_and_drops_invalidate_the_streams_of_their_names(client, db):
     db.a.insert_one({"_id": 0})
     with db.a.watch() as source, db.b.watch() as target, db.watch() as database:

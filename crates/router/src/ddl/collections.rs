@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bson::{RawDocument, rawdoc};
-use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, VersionGate};
 
@@ -134,7 +134,9 @@ impl Ddl {
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<Option<CollectionEntry>, Cause> {
         let namespace = &dropped.namespace;
-        self.finish_drops_of(database_of(namespace)).await?;
+        if !self.want_vacancy(dropped).await? {
+            return Ok(None);
+        }
         self.admit_new_name(namespace).await?;
         let groups = self.active_groups().await?;
         let id = self.new_collection_id().await?;
@@ -185,6 +187,7 @@ impl Ddl {
     ) -> Result<Option<Arc<Route>>, Cause> {
         while let Some(route) = self.load_ready(namespace).await?.filter(|route| is_meant(route.entry())) {
             let dropping = route.entry().begin_drop();
+            self.leave_remnant(namespace).await?;
             if self.store_entry(&dropping).await? {
                 self.continue_change(&dropping).await.map_err(unfinished)?;
                 return Ok(Some(route));

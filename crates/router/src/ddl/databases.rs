@@ -5,12 +5,15 @@
 //! entries has been revised by then. A router that was paused therefore drops nothing that is put in the database
 //! afterwards, nor a collection that had been renamed out of it and has come back.
 //!
-//! Whoever would put something in the database finishes the drop first. What slips in all the same goes in a later round,
-//! until the database has been seen empty. So every write from before that moment goes, and every later one stays.
+//! Invariant: the database is empty when the record goes, which is when streams show the drop. Whoever would use a vacant name
+//! first marks its entry as *wanted*, and then looks for a record. So either it finishes the drop itself, or the drop finds the
+//! mark, and revises the entry under it.
+//!
+//! As in MongoDB, a database outlasts its last collection. A *remnant* says so, until the database is dropped.
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_catalog::SystemCollection::Drops;
-use waybill_catalog::{CollectionEntry, Stage};
+use waybill_catalog::SystemCollection::{Collections, Counters, Drops};
+use waybill_catalog::{CollectionEntry, Stage, database_of};
 use waybill_document::trusted;
 use waybill_protocol::Document;
 
@@ -30,10 +33,14 @@ impl Operation {
         self.change(database, async |worker, database| {
             // Or it could yet drop a collection that has been renamed out of the database, and comes back afterwards.
             worker.finish_drops_of(database).await.map_err(unfinished)?;
-            if worker.read_in_use(database).await?.is_empty() {
+            let remnant = worker.read_catalog(Counters, remnant_of(database)).await?.pop();
+            if remnant.is_none() && worker.read_entries(Some(database), in_use()).await?.is_empty() {
                 return Ok(());
             }
             let number = worker.insert_numbered(Drops, rawdoc! { "database": database, "round": 0_i64 }).await?;
+            if let Some(remnant) = remnant {
+                worker.delete_from_catalog(Counters, trusted(&remnant).to_owned()).await.map_err(unfinished)?;
+            }
             worker.continue_drop(number).await.map_err(unfinished)
         })
         .await
@@ -50,18 +57,34 @@ impl Ddl {
         self.read_catalog(Drops, filter).await?.iter().map(parse).collect()
     }
 
-    /// Comes before a collection or a view is put in the database.
-    pub(super) async fn finish_drops_of(&self, database: &str) -> Result<(), Cause> {
-        for dropping in self.database_drops(rawdoc! { "database": database }).await? {
+    /// Comes before a collection or a view is stored over this entry of an unused name. False if that must be read again.
+    pub(super) async fn want_vacancy(&self, vacancy: &CollectionEntry) -> Result<bool, Cause> {
+        // The revision stays, so that those who want one name do not make each other begin again.
+        let unchanged = rawdoc! { "_id": vacancy.namespace.as_str(), "revision": vacancy.revision as i64 };
+        Ok(self.replace_in_catalog(Collections, unchanged, rawdoc! { "$set": { "wanted": true } }).await?
+            && !self.finish_drops_of(database_of(&vacancy.namespace)).await?)
+    }
+
+    /// Comes before a collection or a view leaves its database.
+    pub(super) async fn leave_remnant(&self, namespace: &str) -> Result<(), Cause> {
+        // An earlier drop's late deletion then misses it.
+        let stamp = rawdoc! { "$set": { "stamp": self.random() as i64 } };
+        self.upsert_in_catalog(Counters, remnant_of(database_of(namespace)), stamp).await
+    }
+
+    /// Whether there were any.
+    pub(super) async fn finish_drops_of(&self, database: &str) -> Result<bool, Cause> {
+        let drops = self.database_drops(rawdoc! { "database": database }).await?;
+        for dropping in &drops {
             Box::pin(self.continue_drop(dropping.number)).await?;
         }
-        Ok(())
+        Ok(!drops.is_empty())
     }
 
     pub(crate) async fn continue_drop(&self, number: i64) -> Result<(), Cause> {
         while let Some(dropping) = self.database_drops(rawdoc! { "_id": number }).await?.pop() {
             let (database, this_round) = (&dropping.database, rawdoc! { "_id": number, "round": dropping.round });
-            let found = self.read_in_use(database).await?;
+            let found = self.read_entries(Some(database), rawdoc! { "$or": [in_use(), { "wanted": true }] }).await?;
             let left: Vec<_> = found.iter().filter(|entry| entry.stage != Stage::Dropping).collect();
             if found.is_empty() {
                 self.delete_from_catalog(Drops, this_round).await?;
@@ -83,14 +106,15 @@ impl Ddl {
             let Some(entry) = self.whole(listed).await? else { continue };
             match entry.stage {
                 Stage::Ready => drop(self.store_entry(&entry.begin_drop()).await?),
+                Stage::Dropped if entry.view().is_none() => drop(self.store_entry(&entry.revised()).await?),
                 Stage::Dropped => drop(self.store_view(&entry, None).await?),
                 _ => drop(self.load_finished(&entry.namespace).await?),
             }
         }
         Ok(())
     }
+}
 
-    async fn read_in_use(&self, database: &str) -> Result<Vec<CollectionEntry>, Cause> {
-        self.read_entries(Some(database), in_use()).await
-    }
+fn remnant_of(database: &str) -> RawDocumentBuf {
+    rawdoc! { "_id": format!("remnant.{database}") }
 }

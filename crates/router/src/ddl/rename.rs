@@ -101,6 +101,12 @@ impl Ddl {
             }
             // Or it would only hold up both names, and then be called off.
             self.await_primaries(&groups_of(source, target)).await?;
+            if target.stage == Stage::Dropped && !self.want_vacancy(target).await? {
+                continue;
+            }
+            if database_of(from) != database_of(to) {
+                self.leave_remnant(from).await?;
+            }
             let _admitted = self.admit_rename(source, to).await?;
             let ticket = self.take_ticket().await?;
             let mut leaving = source.begin_rename(target, ticket.number);

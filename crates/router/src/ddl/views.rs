@@ -110,6 +110,9 @@ impl Ddl {
 
     /// Whether `view` has replaced what the entry had, if anything. Every change to a view is made here.
     pub(super) async fn store_view(&self, entry: &CollectionEntry, view: Option<&View>) -> Result<bool, Cause> {
+        if view.is_some() && entry.view().is_none() && !self.want_vacancy(entry).await? {
+            return Ok(false);
+        }
         let _admitted = match view {
             Some(view) => Some(self.admit_growth(entry, &entry.with_view(view)).await?),
             None => None,
@@ -236,9 +239,12 @@ impl Ddl {
     }
 
     pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
-        while let Some(entry) = self.load_view(namespace).await?
-            && !self.store_view(&entry, None).await?
-        {}
+        while let Some(entry) = self.load_view(namespace).await? {
+            self.leave_remnant(namespace).await?;
+            if self.store_view(&entry, None).await? {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -189,6 +189,33 @@ fn a_creation_precedes_the_earliest_write_though_that_is_decided_last() {
 }
 
 #[test]
+fn a_write_that_survives_the_drop_of_its_database_follows_it() {
+    let names =
+        |request: &Request, word: &[u8]| waybill_protocol::encode(request).windows(word.len()).any(|it| it == word);
+    let creates = move |request: &Request| names(request, b"freight.new") && names(request, b"ready");
+    let ends_drop = move |request: &Request| !names(request, b"$inc") && names(request, b"\x12round\0\x01");
+    let hold = |is_held| if is_held { Lose::Request } else { Lose::Nothing };
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.lose(move |_, request| hold(creates(request) || ends_drop(request)));
+    let write = cluster.start(0, async |client| {
+        client.begin().await?.write("freight.new", vec![insert(rawdoc! { "_id": 1 })], true).await
+    });
+    cluster.pass(50);
+    let dropping = cluster.start(1, async |client| client.begin().await?.drop_database("freight").await);
+    cluster.pass(50);
+    cluster.lose(move |_, request| hold(ends_drop(request)));
+    cluster.elect(GroupId::CATALOG);
+    cluster.pass(500);
+    cluster.heal();
+    assert!(cluster.finish(write).unwrap()[0].result.is_ok());
+    cluster.finish(dropping).unwrap();
+    let batch = cluster.run(2, start("", StreamStart::ResumeAfter(opening))).unwrap();
+    let events = cluster.run(2, async |client| drain(client, batch).await).unwrap();
+    assert_eq!(summary(&events), ["drop stock", "dropDatabase", "insert new 1"]);
+}
+
+#[test]
 fn recording_that_begins_between_two_decisions_shows_neither() {
     let mut cluster = Cluster::with_stock();
     let before = cluster.worker(0).cluster_time();
