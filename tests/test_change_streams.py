@@ -233,6 +233,21 @@ def test_a_database_that_was_emptied_is_dropped_once(client, db, last):
         assert kinds(take(everything, 1) + take(stream, 1)) == ["insert", "invalidate"]
 
 
+@pytest.mark.waybill_only
+def test_a_rename_from_out_of_sight_invalidates_a_stream(client, db):
+    loaded = client[f"{db.name}_staging"].a
+    loaded.insert_one({"_id": 0})
+    with db.watch() as target, loaded.database.watch() as source:
+        client.admin.command("renameCollection", loaded.full_name, to=db.a.full_name)
+        for collection in (db.a, loaded):
+            collection.insert_one({"_id": 1})
+        events = take(target, 2)
+        assert (kinds(events), kinds(take(source, 2))) == (["rename", "invalidate"], ["rename", "insert"])
+    with db.watch(start_after=events[1]["_id"]) as stream:
+        assert take(stream, 1)[0]["fullDocument"] == {"_id": 1}
+    client.drop_database(loaded.database)
+
+
 def test_renames_and_drops_invalidate_the_streams_of_their_names(client, db):
     db.a.insert_one({"_id": 0})
     with db.a.watch() as source, db.b.watch() as target, db.watch() as database:

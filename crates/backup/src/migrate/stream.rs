@@ -37,7 +37,12 @@ impl Stream {
     pub(super) fn next(&mut self, source: &mut Client, waits: bool) -> Result<Vec<Touched>> {
         let options = rawdoc! {"batchSize": EVENTS_MAX, "maxTimeMS": if waits { WAIT_MS } else { 1 }};
         let mut touched = Vec::new();
-        for event in self.cursor.next(source, &options).map_err(explained)?.context("the change stream has ended")? {
+        let Some(events) = self.cursor.next(source, &options).map_err(explained)? else {
+            // A rename out of an internal database has invalidated it, and has been given as a touched name.
+            *self = Self::open(source, Some(&self.token))?;
+            return Ok(touched);
+        };
+        for event in events {
             let [namespace, renamed_to] = ["ns", "to"].map(|field| {
                 let names = event.get_document(field).ok()?;
                 Some(format!("{}.{}", names.get_str("db").ok()?, names.get_str("coll").ok()?))

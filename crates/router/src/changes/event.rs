@@ -137,9 +137,10 @@ impl Event {
         self.namespaces().any(|namespace| watched.includes(namespace))
     }
 
+    /// So does a rename that brings in a collection whose documents the stream has never shown.
     pub(crate) fn invalidates(&self, watched: &Watched) -> bool {
         matches!(&self.body, Body::Definition(change) if ends_a_name(change))
-            && self.namespaces().any(|it| it == watched.name)
+            && (self.namespaces().any(|it| it == watched.name) || !watched.includes(&self.namespace))
     }
 
     /// The collection and the key of the document, if this is an update.
