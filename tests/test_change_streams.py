@@ -186,6 +186,20 @@ def test_update_lookup_finds_its_own_document_and_never_a_twin(client, db, colla
     assert found == [None, None, *collection.find(sort={"n": 1})]
 
 
+@pytest.mark.waybill_only
+def test_nor_a_twin_that_came_after_the_collection_was_sharded(db):
+    db.a.insert_many({"_id": key, "site": "oslo"} for key in (1, 2))
+    with db.a.watch() as stream:
+        opening = stream.resume_token
+    db.a.update_many({}, {"$set": {"paid": 1}})
+    shard(db.a, {"site": 1})
+    db.command("insert", "a", documents=[{"_id": key, "site": "bergen"} for key in (1, 2)], allowTwins=True)
+    db.a.update_one({"_id": 1, "site": "oslo"}, {"$set": {"paid": 2}})
+    db.a.delete_one({"_id": 2, "site": "oslo"})
+    with db.a.watch(full_document="updateLookup", resume_after=opening) as stream:
+        assert [event["fullDocument"] for event in take(stream, 2)] == [{"_id": 1, "site": "oslo", "paid": 2}, None]
+
+
 def test_images_are_kept_only_while_the_option_is_on(db):
     collection = db.create_collection("a", **IMAGES)
     assert collection.options() == IMAGES

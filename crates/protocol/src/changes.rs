@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use bson::{RawDocumentBuf, cstr};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waybill_document::{field, trusted};
 
 use crate::{Attempt, CollectionId, Document, GroupId, Term, Timestamp, TransactionId};
 
@@ -144,4 +146,18 @@ impl ChangeHistory {
     pub fn and(self, other: Self) -> Self {
         Self { complete_from: self.complete_from.max(other.complete_from), bytes: self.bytes.max(other.bytes) }
     }
+}
+
+/// What names a document in its changes.
+/// A field that the document lacks is null, as in its shard key. Left out, the key would match the document's twins too.
+pub fn document_key(shard_key: Option<&[u8]>, document: &[u8]) -> RawDocumentBuf {
+    let mut key = RawDocumentBuf::new();
+    let paths = shard_key.into_iter().flat_map(|pattern| trusted(pattern).iter().flatten().map(|(path, _)| path));
+    let lacks_id = shard_key.is_none_or(|pattern| field(trusted(pattern), "_id").is_none());
+    for path in paths.chain(lacks_id.then_some(cstr!("_id"))) {
+        let whole = bson::RawBsonRef::Document(trusted(document));
+        let value = path.as_str().split('.').try_fold(whole, |value, name| field(value.as_document()?, name));
+        key.append(path, value.unwrap_or(bson::RawBsonRef::Null));
+    }
+    key
 }

@@ -36,7 +36,7 @@ mod write;
 pub use abort::AbortReason;
 pub use changes::{
     ChangeHistory, ChangeKind, ChangePage, ChangeRecord, ChangeRetention, ChangesRead, HistoryNonce, IMAGES_OPTION,
-    Position, Recording,
+    Position, Recording, document_key,
 };
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows};

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bson::{RawDocumentBuf, cstr};
+use bson::{RawDocument, RawDocumentBuf, cstr};
 use futures::{StreamExt, stream};
-use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, Position, Query, Yield};
+use waybill_document::{Code, field, trusted};
+use waybill_protocol::{CollectionId, Document, Position, Query, Timestamp, Yield, document_key};
 
 use crate::changes::Event;
 use crate::error::{Cause, Fault};
-use crate::operation::Operation;
+use crate::operation::{Operation, Scope};
 use crate::read::{Scan, ScanPlan, shared};
 
 const AT_ONCE: usize = 16;
@@ -36,7 +36,7 @@ impl LookedUp {
         if !self.0.contains_key(&first.position) {
             let updates = events.iter().take(AHEAD_EVENTS_MAX).filter_map(|event| Some((event, event.updated()?)));
             let reads = updates.map(|(event, (collection, key))| async move {
-                let read = Box::pin(look_up(operation.part(), &event.namespace, collection, key));
+                let read = Box::pin(look_up(operation, event, collection, trusted(key)));
                 (&event.position, operation.worker.share_lookup(&event.position, read).await)
             });
             let (mut reads, mut bytes) = (stream::iter(reads).buffered(AT_ONCE), 0);
@@ -52,28 +52,65 @@ impl LookedUp {
     }
 }
 
+/// What has a key.
+#[derive(Default)]
+struct Matches {
+    /// Nothing if there are twins.
+    only: Option<Document>,
+    /// The shard key, if the collection has been sharded since, and so the key may be a twin's too.
+    lacked: Option<Document>,
+}
+
 /// Nothing if the document has gone, or the name is now another collection's.
 async fn look_up(
-    mut operation: Operation,
+    operation: &Operation,
+    event: &Event,
+    id: CollectionId,
+    key: &RawDocument,
+) -> Result<Option<Document>, Cause> {
+    let find = async |key: &RawDocument, time| Box::pin(find(operation, &event.namespace, id, key, time)).await;
+    let now = find(key, None).await?;
+    let Some(shard_key) = now.lacked else { return Ok(now.only) };
+    match find(key, Some(event.position.time)).await {
+        Ok(Matches { only: Some(then), .. }) => Ok(find(&document_key(Some(&shard_key), &then), None).await?.only),
+        Err(cause) if !matches!(cause.code, Code::SnapshotTooOld | Code::SnapshotUnavailable) => Err(cause),
+        _ => Ok(now.only),
+    }
+}
+
+/// At that time, or else now.
+async fn find(
+    operation: &Operation,
     namespace: &str,
     id: CollectionId,
-    key: &[u8],
-) -> Result<Option<Document>, Cause> {
-    let equal =
-        trusted(key).iter().flatten().map(|(path, value)| (path, RawDocumentBuf::from_iter([(cstr!("$eq"), value)])));
+    key: &RawDocument,
+    time: Option<Timestamp>,
+) -> Result<Matches, Cause> {
+    let mut operation = operation.part();
+    if time.is_some() {
+        operation.scope = Scope::Snapshot(time);
+    }
+    let equal = key.iter().flatten().map(|(path, value)| (path, RawDocumentBuf::from_iter([(cstr!("$eq"), value)])));
     let query = Query { filter: shared(equal.collect()), sort: None, hint: None };
-    let plan = ScanPlan { limit: Some(1), ..ScanPlan::whole(query, Yield::Documents) };
+    let lacks =
+        |shard_key: &Document| trusted(shard_key).iter().flatten().any(|it| field(key, it.0.as_str()).is_none());
     loop {
         let read = async {
-            let Some(route) = operation.route(namespace, false).await? else { return Ok(None) };
+            let Some(route) = operation.route(namespace, false).await? else { return Ok(Matches::default()) };
             // The read comes first all the same, since it is what shows that the route is current.
-            let is_same = route.entry().id == id;
-            let found = Scan::open(&mut operation, route, plan.clone()).await?.next(&operation).await?;
-            Ok(found.filter(|_| is_same).map(|(_, document)| document))
+            let (is_same, lacked) = (route.entry().id == id, route.entry().layout.shard_key.clone().filter(lacks));
+            let limit = Some(1 + u64::from(lacked.is_some()));
+            let plan = ScanPlan { limit, ..ScanPlan::whole(query.clone(), Yield::Documents) };
+            let mut scan = Scan::open(&mut operation, route, plan).await?;
+            let Some((_, first)) = scan.next(&operation).await?.filter(|_| is_same) else {
+                return Ok(Matches::default());
+            };
+            let has_twin = lacked.is_some() && scan.next(&operation).await?.is_some();
+            Ok(Matches { only: (!has_twin).then_some(first), lacked })
         };
         match read.await {
             Ok(found) => return Ok(found),
-            Err(Fault::Failed(cause)) if cause.code == Code::CommandNotSupportedOnView => return Ok(None),
+            Err(Fault::Failed(cause)) if cause.code == Code::CommandNotSupportedOnView => return Ok(Matches::default()),
             Err(Fault::Failed(cause)) if cause.code != Code::QueryPlanKilled => return Err(cause),
             Err(_) => {}
         }

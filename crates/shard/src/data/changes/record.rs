@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use bson::{RawDocumentBuf, cstr};
 use serde::{Deserialize, Serialize};
 use waybill_document::{field, trusted};
 use waybill_protocol::{
-    Attempt, ChangeKind, ChangeRecord, Collection, Document, IMAGES_OPTION, Position, Timestamp, TransactionId, encode,
+    Attempt, ChangeKind, ChangeRecord, Collection, Document, IMAGES_OPTION, Position, Timestamp, TransactionId,
+    document_key, encode,
 };
 
 use super::{catalog, description, put_row};
@@ -163,17 +163,4 @@ impl Data {
             }
         }
     }
-}
-
-/// A field that the document lacks is null, as in its shard key. Left out, the key would match the document's twins too.
-fn document_key(shard_key: Option<&[u8]>, document: &[u8]) -> RawDocumentBuf {
-    let mut key = RawDocumentBuf::new();
-    let paths = shard_key.into_iter().flat_map(|pattern| trusted(pattern).iter().flatten().map(|(path, _)| path));
-    let lacks_id = shard_key.is_none_or(|pattern| field(trusted(pattern), "_id").is_none());
-    for path in paths.chain(lacks_id.then_some(cstr!("_id"))) {
-        let whole = bson::RawBsonRef::Document(trusted(document));
-        let value = path.as_str().split('.').try_fold(whole, |value, name| field(value.as_document()?, name));
-        key.append(path, value.unwrap_or(bson::RawBsonRef::Null));
-    }
-    key
 }
