@@ -67,6 +67,36 @@ def test_a_cursor_tails_what_matches_until_it_is_overtaken(db):
     assert list(cursor) == [] and not cursor.alive
 
 
+@pytest.mark.waybill_only
+def test_a_cursor_that_was_opened_empty_skips_nothing(db):
+    log = db.create_collection("log", capped=True, size=4096, max=4)
+    for count in range(1, 10):
+        cursor = log.find(cursor_type=CursorType.TAILABLE)
+        assert list(cursor) == [] and cursor.alive
+        log.insert_many({"_id": number} for number in range(count))
+        assert (ids(cursor), cursor.alive) == ((list(range(count)), True) if count <= 4 else ([], False))
+        log.delete_many({})
+    cursor = log.find(cursor_type=CursorType.TAILABLE)
+    assert list(cursor) == []
+    log.insert_one({"_id": "missed"})
+    log.drop()
+    db.create_collection("log", capped=True, size=4096).insert_one({})
+    assert list(cursor) == [] and not cursor.alive
+
+
+@pytest.mark.waybill_only
+def test_no_position_is_used_again_though_restored_ones_are_ahead_of_the_clock(db):
+    log = db.create_collection("log", capped=True, size=4096)
+    db.command("insert", "log", documents=[{"_id": "restored", "\x01position": 1 << 62}], allowTwins=True)
+    log.insert_one({"_id": "deleted"})
+    cursor = log.find(cursor_type=CursorType.TAILABLE)
+    assert ids(cursor) == ["restored", "deleted"]
+    log.delete_one({"_id": "deleted"})
+    log.insert_many([{"_id": "next"}, {"_id": "last"}])
+    assert ids(cursor) == [] and not cursor.alive
+    assert ids(log.find()) == ["restored", "next", "last"]
+
+
 def test_what_a_cap_rules_out_is_refused(client, db):
     db.plain.insert_one({})
     with fails(2):

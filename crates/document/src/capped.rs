@@ -1,5 +1,7 @@
 //! Capped collections. Documents are stored by `_id`, so each of theirs also has a *position*: a field that rises with every insert.
 //! An ordinary index orders by it, moves and backups carry it along, and no client sees it.
+//!
+//! A position is odd only if the collection was empty. So a cursor that has read nothing yet can tell whether it has missed anything.
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 
@@ -80,6 +82,11 @@ impl Cap {
     pub(crate) fn fits_without_position(document: &RawDocument) -> bool {
         let excess = document.as_bytes().len().saturating_sub(DOCUMENT_BYTES_MAX) as u64;
         excess == 0 || excess <= Self::POSITION_BYTES && Self::position(document).is_some()
+    }
+
+    /// Whether the document at this position was put in an empty collection.
+    pub fn is_first(position: i64) -> bool {
+        position % 2 != 0
     }
 
     /// It goes after `_id`, where no update moves it.

@@ -20,6 +20,8 @@ impl VersionGate {
     pub const HISTORY_ERAS: Self = Self(31);
     /// The group of a provisional collection records its creation, at its first write.
     pub const ANNOUNCED_CREATIONS: Self = Self(31);
+    /// A capped collection's positions say which document found it empty.
+    pub const FIRST_POSITIONS: Self = Self(31);
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
     /// `validate` asks for an index as it is stored. Before, it counts one by an ordinary hint, which must then be obeyed.

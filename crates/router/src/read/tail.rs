@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::{Cap, Code, Filter, PARSED_GROWTH, Projection, trusted};
-use waybill_protocol::{Document, Instant, Query};
+use waybill_protocol::{CollectionId, Document, Instant, Query, VersionGate};
 
 use super::commands::{Find, Inherits, Saving};
 use super::cursor::{Batch, Batching};
@@ -20,6 +20,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(5
 
 pub(super) struct Tail {
     namespace: String,
+    collection: CollectionId,
     filter: Filter,
     projection: Projection,
     parsed_bytes: usize,
@@ -29,6 +30,8 @@ pub(super) struct Tail {
     position: Option<i64>,
     /// Whether the present read has met that document again. If it is gone, later ones may be too.
     is_anchored: bool,
+    /// Every read so far has found nothing, so the next document must be one that found the collection empty.
+    was_empty: bool,
     /// Present if it waits for documents.
     pub(super) deadline: Option<Instant>,
 }
@@ -53,6 +56,7 @@ impl Operation {
             let (projection, filter) = query.parsed_projection(&shape)?;
             let mut tail = Tail {
                 namespace: namespace.to_owned(),
+                collection: route.entry().id,
                 filter,
                 projection,
                 parsed_bytes: PARSED_GROWTH * (query.filter.len() + shape.len()),
@@ -60,6 +64,7 @@ impl Operation {
                 limit: find.limit,
                 position: None,
                 is_anchored: true,
+                was_empty: false,
                 deadline: awaits.then(|| self.worker.now().instant),
             };
             let found = tail.read(self).await?;
@@ -80,6 +85,12 @@ impl Tail {
         let mut pause = Duration::ZERO;
         while !self.has_ended() {
             if let Some(stored) = found.next(operation, pacer).await? {
+                if std::mem::take(&mut self.was_empty)
+                    && !Cap::position(trusted(&stored)).is_some_and(Cap::is_first)
+                    && operation.worker.is_open(VersionGate::FIRST_POSITIONS).await?
+                {
+                    return Err(position_lost());
+                }
                 match self.show(&stored)? {
                     Some(document) => return Ok(Some(document)),
                     None => continue,
@@ -88,6 +99,7 @@ impl Tail {
             if !self.is_anchored {
                 return Err(position_lost());
             }
+            self.was_empty = self.position.is_none();
             let is_over = !pause.is_zero() && self.deadline.is_none_or(|it| operation.worker.now().instant >= it);
             if !is_first || is_over {
                 break;
@@ -113,7 +125,15 @@ impl Tail {
         self.is_anchored = self.position.is_none();
         let query = Query { filter: shared(Cap::stored_from(self.position)), sort: None, hint: None };
         let find = Find { query, projection: None, skip: 0, limit: None };
-        operation.found(&self.namespace, find, Saving::None, Batching::default().first_size(), Inherits::Yes).await
+        let size = Batching::default().first_size();
+        let found = operation.found(&self.namespace, find, Saving::None, size, Inherits::Yes).await?;
+        if operation.route(&self.namespace, false).await?.is_none_or(|route| route.entry().id != self.collection) {
+            return Err(Cause::new(
+                Code::QueryPlanKilled,
+                "this tailable cursor's collection has been dropped or renamed",
+            ));
+        }
+        Ok(found)
     }
 
     fn show(&mut self, stored: &Document) -> Result<Option<Document>, Cause> {
@@ -136,5 +156,5 @@ impl Tail {
 }
 
 fn position_lost() -> Cause {
-    Cause::new(Code(136), "CappedPositionLost: the last document that this tailable cursor read has been removed")
+    Cause::new(Code(136), "CappedPositionLost: the document that this tailable cursor had reached has been removed")
 }

@@ -75,7 +75,7 @@ pub(super) fn makes_room(change: &Change, result: &StatementResult) -> bool {
 /// What to store in place of `before`.
 pub(super) fn positioned(
     env: &mut Env,
-    log: &Log,
+    log: &mut Log,
     data: &mut Data,
     txns: &Transactions,
     origin: Origin,
@@ -303,8 +303,20 @@ fn rank_of(search: &Search, hinted: Option<&Leg>, key: DocumentKey, body: &Docum
 
 /// The clock's reading, which rises with every write. Restored positions may be ahead of it, and the last is then found by halving:
 /// a scan backwards can cost as much as all the entries of a dropped collection that lie before it.
-fn next_position(env: &mut Env, log: &Log, data: &mut Data, txns: &Transactions, context: Context<'_>) -> Result<i64> {
-    let mut next = i64::MIN.wrapping_add_unsigned(log.clock().0);
+fn next_position(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &Transactions,
+    context: Context<'_>,
+) -> Result<i64> {
+    let is_first = data.sizes().of_owned(context.collection.id()).documents == 0;
+    let reading = |time: Timestamp| i64::MIN.wrapping_add_unsigned(time.0);
+    if Cap::is_first(reading(log.clock())) != is_first {
+        log.observe(Timestamp(log.clock().0.saturating_add(1)));
+    }
+    let now = reading(log.clock());
+    let mut next = now;
     let (mut sought, mut vacant_from) = (next, i64::MAX);
     while next < vacant_from {
         let mut first = None;
@@ -318,7 +330,8 @@ fn next_position(env: &mut Env, log: &Log, data: &mut Data, txns: &Transactions,
         }
         sought = next.saturating_add_unsigned(next.abs_diff(vacant_from) / 2);
     }
-    Ok(next)
+    // It keeps ahead by whole seconds. Were it just above the last, it would be that of a last one which has been deleted.
+    Ok(now.saturating_add_unsigned(next.abs_diff(now).checked_next_multiple_of(1 << 32).unwrap_or(u64::MAX)))
 }
 
 /// Visits documents in their order, as they are stored. Returns whether it was stopped.
