@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_document::{Cap, Code, Filter, PARSED_GROWTH, Projection, trusted};
+use waybill_document::{Cap, Code, Filter, PARSED_GROWTH, PatternMeter, Projection, trusted};
 use waybill_protocol::{CollectionId, Document, Instant, Query, VersionGate};
 
 use super::commands::{Find, Inherits, Saving};
@@ -53,13 +53,14 @@ impl Operation {
             }
             let query = route.binding().bind(&find.query).unwrap_or(find.query);
             let shape = find.projection.unwrap_or_else(|| shared(rawdoc! {}));
+            let patterns = PatternMeter::start();
             let (projection, filter) = query.parsed_projection(&shape)?;
             let mut tail = Tail {
                 namespace: namespace.to_owned(),
                 collection: route.entry().id,
                 filter,
                 projection,
-                parsed_bytes: PARSED_GROWTH * (query.filter.len() + shape.len()),
+                parsed_bytes: PARSED_GROWTH * (query.filter.len() + shape.len()) + patterns.bytes(),
                 skip: find.skip,
                 limit: find.limit,
                 position: None,
