@@ -322,6 +322,30 @@ def test_expanded_events_show_changes_of_definition(db):
     assert update["collectionUUID"] == next(db.list_collections(filter={"name": "a"}))["info"]["uuid"]
 
 
+def test_a_modify_event_says_what_was_turned_off_too(db):
+    db.create_collection("a", capped=True, size=4096, **IMAGES).create_index("code", hidden=True)
+    changes = [{"index": {"name": "code_1", option: value}} for option, value in [("hidden", False), ("prepareUnique", True), ("prepareUnique", False)]]
+    changes += [{"changeStreamPreAndPostImages": {"enabled": False}}, {"cappedSize": 8192, "cappedMax": 5}]
+    with db.a.watch(show_expanded_events=True) as stream:
+        for change in changes:
+            db.command("collMod", "a", **change)
+        assert [event["operationDescription"] for event in take(stream, len(changes))] == changes
+
+
+@pytest.mark.waybill_only
+def test_events_show_only_the_indexes_that_are_listed_and_as_they_are(db):
+    with db.watch(show_expanded_events=True) as stream:
+        db.create_collection("log", capped=True, size=4096)
+        db.create_collection("readings", timeseries={"timeField": "at"}, expireAfterSeconds=9)
+        db.command("collMod", "readings", expireAfterSeconds="off")
+        db.create_collection("names", collation={"locale": "en"}).create_index("name")
+        events = take(stream, 5)
+    assert kinds(events) == ["create", "create", "modify", "create", "createIndexes"]
+    _, _, modified, created, indexed = (event["operationDescription"] for event in events)
+    assert modified == {"expireAfterSeconds": "off"}
+    assert [created["idIndex"], *indexed["indexes"]] == list(db.names.list_indexes())
+
+
 @pytest.mark.waybill_only
 def test_descriptions_rebuild_each_document_byte_for_byte(db):
     dice = random.Random(7)

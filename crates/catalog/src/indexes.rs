@@ -150,16 +150,12 @@ impl CollectionEntry {
 
     /// The index that is shown as `_id_`: see `IndexSpec::collated_id`.
     pub fn id_index(&self) -> IndexId {
-        let is_it =
-            |index: &&IndexEntry| trusted(&index.spec).get_str("name").ok() == Some(IndexSpec::primary().name());
-        self.indexes.first().filter(is_it).map_or(IndexId::PRIMARY, |index| index.id)
+        collated_id_index(&self.indexes).map_or(IndexId::PRIMARY, |index| index.id)
     }
 
     /// All but `id_index`, and the one that a capped or a time series collection has for itself.
     pub fn secondary_indexes(&self) -> &[IndexEntry] {
-        let own =
-            ["capped", "timeseries"].iter().filter_map(|name| waybill_document::field(trusted(&self.options), name));
-        self.indexes.get(usize::from(self.id_index() != IndexId::PRIMARY) + own.count()..).unwrap_or_default()
+        secondary_among(&self.indexes, trusted(&self.options))
     }
 
     pub fn spec_of(&self, id: IndexId) -> Option<Document> {
@@ -363,6 +359,16 @@ impl CollectionEntry {
         let others = self.secondary_indexes().iter().map(|index| Ok((index.id, index.parsed()?)));
         std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
     }
+}
+
+pub(crate) fn collated_id_index(indexes: &[IndexEntry]) -> Option<&IndexEntry> {
+    indexes.first().filter(|index| trusted(&index.spec).get_str("name").ok() == Some(IndexSpec::primary().name()))
+}
+
+/// As `CollectionEntry::secondary_indexes`.
+pub(crate) fn secondary_among<'a>(indexes: &'a [IndexEntry], options: &bson::RawDocument) -> &'a [IndexEntry] {
+    let own = ["capped", "timeseries"].iter().filter_map(|name| waybill_document::field(options, name));
+    indexes.get(usize::from(collated_id_index(indexes).is_some()) + own.count()..).unwrap_or_default()
 }
 
 fn check_room(present: &[(IndexId, IndexSpec)]) -> Result<()> {

@@ -1,10 +1,12 @@
 //! What a change to the catalog means to a change stream. The catalog's group records an *outline* of the document on each side.
 
-use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_document::{IndexSpec, Result, field, trusted};
 use waybill_protocol::{ChangeRecord, CollectionId};
 
 use crate::fields::{list, number};
+use crate::indexes::{collated_id_index, secondary_among};
+use crate::options::overlaid;
 use crate::packing::unpacked;
 use crate::{Arrival, IndexEntry};
 
@@ -82,18 +84,20 @@ impl DefinitionChange {
     }
 
     /// A drop shows at its last step, and a rename at its decision. Each is later than every write under the old name.
-    pub fn list(record: &ChangeRecord) -> Result<Vec<Self>> {
+    ///
+    /// A change to an index that the collection keeps for itself leaves a gap, since resume tokens hold places in this list.
+    pub fn list(record: &ChangeRecord) -> Result<Vec<Option<Self>>> {
         let (before, after) = (record.before.map(trusted), record.after.map(trusted));
         match (record.collection, before, after) {
             (CollectionId::DROPS, Some(finished), None) => {
                 let namespace = finished.get_str("database")?.to_owned();
-                Ok(vec![Self {
+                Ok(vec![Some(Self {
                     kind: DefinitionKind::DropDatabase,
                     namespace,
                     collection: None,
                     description: None,
                     is_temporary: None,
-                }])
+                })])
             }
             (CollectionId::COLLECTIONS, _, Some(after)) => {
                 Self::between(before.map(Outline::parse).transpose()?, Outline::parse(after)?)
@@ -102,7 +106,7 @@ impl DefinitionChange {
         }
     }
 
-    fn between(before: Option<Outline>, after: Outline) -> Result<Vec<Self>> {
+    fn between(before: Option<Outline>, after: Outline) -> Result<Vec<Option<Self>>> {
         let mut changes = Vec::new();
         let collection = (after.stage != "dropped").then_some(after.id);
         let is_temporary = after.document.get_bool("temporary").ok();
@@ -140,10 +144,12 @@ impl DefinitionChange {
             (before, _) => {
                 let before = before.filter(|before| field(before.document, "creator").is_none());
                 let alterations = after.alterations_since(before)?.into_iter();
-                changes.extend(alterations.map(|(kind, description)| change(kind, Some(description))));
+                return Ok(alterations
+                    .map(|it| it.map(|(kind, description)| change(kind, Some(description))))
+                    .collect());
             }
         }
-        Ok(changes)
+        Ok(changes.into_iter().map(Some).collect())
     }
 }
 
@@ -165,55 +171,82 @@ impl<'a> Outline<'a> {
         (self.stage == "dropped" && field(&self.options, "viewOn").is_some()).then_some(&self.options)
     }
 
-    fn alterations_since(&self, before: Option<&Self>) -> Result<Vec<(DefinitionKind, RawDocumentBuf)>> {
-        let mut alterations = Vec::new();
+    fn is_listed(&self, index: &IndexEntry) -> bool {
+        secondary_among(&self.indexes, &self.options).iter().any(|listed| listed.id == index.id)
+    }
+
+    fn alterations_since(&self, before: Option<&Self>) -> Result<Vec<Option<(DefinitionKind, RawDocumentBuf)>>> {
+        let (mut alterations, listed) = (Vec::new(), |index: &IndexEntry| IndexSpec::listed(trusted(&index.spec)));
         match before {
             None => {
-                let mut description = self.options.clone();
-                description.append(cstr!("idIndex"), IndexSpec::primary().to_document());
-                alterations.push((DefinitionKind::Create, description));
+                let (mut description, mut id_index) = (self.options.clone(), IndexSpec::primary().to_document());
+                let collation = collated_id_index(&self.indexes).and_then(|it| field(trusted(&it.spec), "collation"));
+                collation.into_iter().for_each(|collation| id_index.append(cstr!("collation"), collation));
+                description.append(cstr!("idIndex"), id_index);
+                alterations.push(Some((DefinitionKind::Create, description)));
             }
             Some(before) if before.options != self.options => {
-                let options = self.options.iter().flatten();
-                let mut changed: RawDocumentBuf =
-                    options.filter(|(name, value)| field(&before.options, name.as_str()) != Some(*value)).collect();
-                if field(&before.options, "validator").is_some() && field(&self.options, "validator").is_none() {
-                    changed.append(cstr!("validator"), rawdoc! {});
-                }
-                alterations
-                    .push((DefinitionKind::Modify { state: rawdoc! { "options": self.options.clone() } }, changed));
+                let kind = DefinitionKind::Modify { state: rawdoc! { "options": self.options.clone() } };
+                alterations.push(Some((kind, changed_options(&before.options, &self.options))));
             }
             Some(_) => {}
         }
         let earlier = before.map_or(&[][..], |before| &before.indexes);
-        let listed = |index: &IndexEntry| rawdoc! { "indexes": RawArrayBuf::from_iter([trusted(&index.spec)]) };
-        let gone = earlier.iter().filter(|old| self.indexes.iter().all(|index| index.id != old.id));
-        alterations.extend(gone.map(|index| (DefinitionKind::DropIndexes, listed(index))));
+        for gone in earlier.iter().filter(|old| self.indexes.iter().all(|index| index.id != old.id)) {
+            let was_listed = before.is_some_and(|before| before.is_listed(gone));
+            alterations.push(was_listed.then(|| (DefinitionKind::DropIndexes, rawdoc! { "indexes": [listed(gone)] })));
+        }
         for index in &self.indexes {
-            match earlier.iter().find(|old| old.id == index.id) {
-                None => alterations.push((DefinitionKind::CreateIndexes, listed(index))),
+            let alteration = match earlier.iter().find(|old| old.id == index.id) {
+                None => (DefinitionKind::CreateIndexes, rawdoc! { "indexes": [listed(index)] }),
                 Some(old) if old.spec != index.spec => {
                     let state = rawdoc! { "index": trusted(&index.spec).to_owned() };
-                    let is_shown = |name: &str, value| name == "name" || field(trusted(&old.spec), name) != Some(value);
-                    let fields = trusted(&index.spec).iter().flatten();
-                    let index: RawDocumentBuf =
-                        fields.filter(|(name, value)| is_shown(name.as_str(), *value)).collect();
-                    alterations.push((DefinitionKind::Modify { state }, rawdoc! { "index": index }));
+                    (
+                        DefinitionKind::Modify { state },
+                        rawdoc! { "index": changed_index(&listed(old), &listed(index))? },
+                    )
                 }
-                Some(_) => {}
-            }
+                Some(_) => continue,
+            };
+            alterations.push(self.is_listed(index).then_some(alteration));
         }
         let was_modified =
             |before: &Self| field(before.document, "modifications") != field(self.document, "modifications");
         if alterations.is_empty() && before.is_some_and(was_modified) {
-            alterations.push((DefinitionKind::Modify { state: rawdoc! {} }, RawDocumentBuf::new()));
+            alterations.push(Some((DefinitionKind::Modify { state: rawdoc! {} }, RawDocumentBuf::new())));
         }
         if before.is_none_or(|before| field(before.document, "shardKey").is_none())
             && field(self.document, "shardKey").is_some()
         {
             let key = self.document.get_document("shardKey")?.to_owned();
-            alterations.push((DefinitionKind::ShardCollection, rawdoc! { "shardKey": key }));
+            alterations.push(Some((DefinitionKind::ShardCollection, rawdoc! { "shardKey": key })));
         }
         Ok(alterations)
     }
+}
+
+/// As `collMod` would be given them.
+fn changed_options(before: &RawDocument, after: &RawDocument) -> RawDocumentBuf {
+    let unset =
+        rawdoc! { "validator": {}, "changeStreamPreAndPostImages": { "enabled": false }, "expireAfterSeconds": "off" };
+    let changes = changed_fields(before, after, &unset);
+    let renamed = changes.iter().flatten().map(|(name, value)| match name.as_str() {
+        "size" => (cstr!("cappedSize"), value),
+        "max" => (cstr!("cappedMax"), value),
+        _ => (name, value),
+    });
+    renamed.collect()
+}
+
+/// As `collMod` would be given it.
+fn changed_index(before: &RawDocument, after: &RawDocument) -> Result<RawDocumentBuf> {
+    let unset =
+        rawdoc! { "hidden": false, "global": "auto", "prepareUnique": after.get_bool("unique").unwrap_or(false) };
+    Ok(overlaid(&rawdoc! { "name": after.get_str("name")? }, &changed_fields(before, after, &unset)))
+}
+
+/// `unset` has what each field means by being absent.
+fn changed_fields(before: &RawDocument, after: &RawDocument, unset: &RawDocument) -> RawDocumentBuf {
+    let (before, after) = (overlaid(unset, before), overlaid(unset, after));
+    after.iter().flatten().filter(|(name, value)| field(&before, name.as_str()) != Some(*value)).collect()
 }

@@ -87,6 +87,7 @@ impl Event {
             return Ok(());
         }
         for (place, change) in (0_u16..).zip(DefinitionChange::list(&record)?) {
+            let Some(change) = change else { continue };
             let order = [&position.order[..], &place.to_be_bytes()].concat().into();
             let (position, namespace) = (Position { time: position.time, order }, change.namespace.clone());
             push(Self {
