@@ -262,6 +262,26 @@ def test_a_rename_from_out_of_sight_invalidates_a_stream(client, db):
     client.drop_database(loaded.database)
 
 
+@pytest.mark.waybill_only
+def test_a_split_event_is_resumed_only_if_its_rest_fits_what_was_sent(db):
+    db.a.insert_one({"_id": 1, "n": 0})
+    stages = [{"$match": {"fullDocument.n": {"$ne": 2}}}, {"$set": {"ns.n": "$fullDocument.n"}}, {"$changeStreamSplitLargeEvent": {}}]
+    with db.a.watch(stages, full_document="updateLookup") as stream:
+        db.a.update_one({}, {"$set": {"text": "b" * (9 << 20)}})
+        (first,) = take(stream, 1)
+
+    def rest():
+        time.sleep(0.2)  # For so long a router may share the earlier lookup.
+        with db.a.watch(stages, full_document="updateLookup", resume_after=first["_id"]) as stream:
+            return take(stream, 1)[0]["splitEvent"]
+
+    assert rest() == {"fragment": 2, "of": 2}
+    for change in [{"$set": {"n": 1}}, {"$set": {"n": 2}}, {"$set": {"n": 0, "text": ""}}]:
+        db.a.update_one({}, change)
+        with fails(280):
+            rest()
+
+
 def test_renames_and_drops_invalidate_the_streams_of_their_names(client, db):
     db.a.insert_one({"_id": 0})
     with db.a.watch() as source, db.b.watch() as target, db.watch() as database:

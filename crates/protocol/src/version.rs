@@ -22,6 +22,8 @@ impl VersionGate {
     pub const ANNOUNCED_CREATIONS: Self = Self(31);
     /// A capped collection's positions say which document found it empty.
     pub const FIRST_POSITIONS: Self = Self(31);
+    /// The token of a split event's fragment has a digest of the fragments so far.
+    pub const FRAGMENT_DIGESTS: Self = Self(31);
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
     /// `validate` asks for an index as it is stored. Before, it counts one by an ordinary hint, which must then be obeyed.

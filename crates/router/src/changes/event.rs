@@ -11,7 +11,7 @@ use waybill_protocol::{
     TransactionId, decode,
 };
 
-use super::{Part, ResumeToken};
+use super::ResumeToken;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::to_date;
 
@@ -154,7 +154,7 @@ impl Event {
     /// A change to a document as a stream with no options shows it. It is made once, for the filters of all such streams.
     pub(crate) fn plain(&self, cluster: GroupIncarnation) -> Option<&RawDocument> {
         let render = || {
-            let token = ResumeToken { cluster, position: self.position.clone(), part: Part::WHOLE };
+            let token = ResumeToken::after(cluster, &self.position);
             let plain = self.render(&token, Presentation::default(), None).ok()??.into_bytes();
             debug_assert!(plain.len() <= self.plain_bytes_max());
             Some(plain.into())

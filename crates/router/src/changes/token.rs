@@ -11,6 +11,8 @@ use crate::error::Cause;
 
 const TIME_TAG: u8 = 0x82;
 const VERSION: u8 = 1;
+/// Ends a token that has a digest after its part. It is no part's number.
+const DIGEST_TAG: u8 = 0xFD;
 
 /// All up to this part of the event at this position has been sent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +20,8 @@ pub struct ResumeToken {
     pub(crate) cluster: GroupIncarnation,
     pub(crate) position: Position,
     pub(crate) part: Part,
+    /// Of a split event as far as this fragment, since a lookup or a pipeline may make it differently another time.
+    pub(crate) digest: Option<u64>,
 }
 
 /// Between `NONE` and `WHOLE` it counts the fragments of a split event, of which the last is `WHOLE`.
@@ -33,7 +37,15 @@ impl Part {
 
 impl ResumeToken {
     pub(crate) fn start_of(cluster: GroupIncarnation, time: Timestamp) -> Self {
-        Self { cluster, position: Position::start_of(time), part: Part::NONE }
+        Self { cluster, position: Position::start_of(time), part: Part::NONE, digest: None }
+    }
+
+    pub(crate) fn after(cluster: GroupIncarnation, event: &Position) -> Self {
+        Self { cluster, position: event.clone(), part: Part::WHOLE, digest: None }
+    }
+
+    pub(crate) fn is_inside_event(&self) -> bool {
+        Part::NONE < self.part && self.part < Part::WHOLE
     }
 
     pub(crate) fn with(&self, part: Part) -> Self {
@@ -42,7 +54,8 @@ impl ResumeToken {
 
     pub fn to_document(&self) -> RawDocumentBuf {
         let (time, cluster) = (self.position.time.0.to_be_bytes(), self.cluster.0.to_be_bytes());
-        let bytes = [&[TIME_TAG], &time[..], &[VERSION], &cluster, &self.position.order, &[self.part.0]].concat();
+        let mut bytes = [&[TIME_TAG], &time[..], &[VERSION], &cluster, &self.position.order, &[self.part.0]].concat();
+        bytes.extend(self.digest.into_iter().flat_map(|digest| digest.to_be_bytes().into_iter().chain([DIGEST_TAG])));
         rawdoc! { "_data": hex::encode_upper(bytes) }
     }
 
@@ -51,9 +64,15 @@ impl ResumeToken {
             let bytes = hex::decode(document.get_str("_data").ok()?).ok()?;
             let (time, rest) = bytes.strip_prefix(&[TIME_TAG])?.split_first_chunk()?;
             let (cluster, rest) = rest.strip_prefix(&[VERSION])?.split_first_chunk()?;
+            let (rest, digest) = match rest.strip_suffix(&[DIGEST_TAG]) {
+                Some(rest) => {
+                    rest.split_last_chunk().map(|(rest, digest)| (rest, Some(u64::from_be_bytes(*digest))))?
+                }
+                None => (rest, None),
+            };
             let (&part, order) = rest.split_last()?;
             let position = Position { time: Timestamp(u64::from_be_bytes(*time)), order: order.to_vec().into() };
-            Some(Self { cluster: GroupIncarnation(u64::from_be_bytes(*cluster)), position, part: Part(part) })
+            Some(Self { cluster: GroupIncarnation(u64::from_be_bytes(*cluster)), position, part: Part(part), digest })
         };
         parse().ok_or_else(|| {
             Cause::new(Code::InvalidResumeToken, "this is not a resume token that Waybill has given out")

@@ -39,7 +39,7 @@ impl Operation {
     ) -> Result<Batch> {
         perform!(self, async {
             self.check_reads_the_present("a change stream")?;
-            let output = Output::parse(self, stages)?;
+            let output = Output::parse(self, stages).await?;
             let token = self.first_token(start).await?;
             let stream = ChangeStream::new(watched, token, presentation, output);
             self.first_batch(namespace, Results::of_changes(stream), batching).await

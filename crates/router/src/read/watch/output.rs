@@ -1,10 +1,13 @@
 //! A stream's pipeline, and the splitting of events that are too large to send.
 
+use std::hash::Hasher;
+
 use bson::{RawDocumentBuf, cstr, rawdoc};
+use siphasher::sip::SipHasher13;
 use waybill_document::{
     Code, DOCUMENT_BYTES_MAX, Environment, Filter, Pipeline, Variables, field, may_be_random, trusted,
 };
-use waybill_protocol::Document;
+use waybill_protocol::{Document, VersionGate};
 
 use crate::changes::{Part, ResumeToken};
 use crate::error::Cause;
@@ -23,10 +26,11 @@ pub(super) struct Output {
     /// Its first stage, if that is a `$match`.
     filter: Option<Filter>,
     may_split: bool,
+    has_digests: bool,
 }
 
 impl Output {
-    pub(super) fn parse(operation: &Operation, mut stages: &[Document]) -> Result<Self, Cause> {
+    pub(super) async fn parse(operation: &Operation, mut stages: &[Document]) -> Result<Self, Cause> {
         let split = stages.split_last().filter(|(last, _)| field(trusted(last), SPLIT).is_some());
         if let Some((last, rest)) = split {
             if trusted(last) != &*rawdoc! { "$changeStreamSplitLargeEvent": {} } {
@@ -38,6 +42,8 @@ impl Output {
         if names().any(|name| name == SPLIT) {
             return Err(Cause::new(Code(7182802), format!("{SPLIT} can only be used once, as the last stage")));
         }
+        let has_digests =
+            split.is_some() && VersionGate::FRAGMENT_DIGESTS.is_open_at(operation.worker.cluster_version().await?);
         let bound = bind(&Variables::new(None, operation.time())?, stages)?;
         let environment = Environment {
             resources: operation.resources(),
@@ -59,7 +65,7 @@ impl Output {
         let first = first.filter(|stage| !may_be_random(stage.as_bytes()));
         let filter = first.and_then(|stage| Filter::parse(stage.get_document("$match").ok()?).ok());
         let (filter, pipeline) = (filter.filter(Filter::is_plain), (!stages.is_empty()).then_some(pipeline));
-        Ok(Self { pipeline, filter, may_split: split.is_some() })
+        Ok(Self { pipeline, filter, may_split: split.is_some(), has_digests })
     }
 
     pub(super) fn filter(&self) -> Option<&Filter> {
@@ -106,9 +112,13 @@ impl Output {
             }
             bodies.last_mut().expect("just ensured").append(element.key(), element.value()?);
         }
-        let mut fragments = Vec::new();
+        let (mut fragments, mut so_far) = (Vec::new(), SipHasher13::new_with_keys(0, bodies.len() as u64));
         for (number, body) in (1..Part::WHOLE.0).zip(&bodies) {
-            let token = token.with(if usize::from(number) == bodies.len() { Part::WHOLE } else { Part(number) });
+            let mut token = token.with(if usize::from(number) == bodies.len() { Part::WHOLE } else { Part(number) });
+            if self.has_digests && token.is_inside_event() {
+                so_far.write(body.as_bytes());
+                token.digest = Some(so_far.finish());
+            }
             let mut fragment = rawdoc! { "_id": token.to_document() };
             fragment.append(cstr!("splitEvent"), rawdoc! { "fragment": i32::from(number), "of": bodies.len() as i32 });
             body.iter().flatten().for_each(|(name, value)| fragment.append(name, value));

@@ -29,6 +29,8 @@ pub(in crate::read) struct ChangeStream {
     held: Option<(TransactionId, ResumeToken, RawDocumentBuf)>,
     ready: VecDeque<(ResumeToken, RawDocumentBuf)>,
     token: ResumeToken,
+    /// It was resumed inside a split event, whose rest has yet to be made.
+    owes_fragments: bool,
     /// Of the `invalidate` that ends it, once `ready` has gone.
     end: Option<ResumeToken>,
     /// It comes after the results before it have been sent.
@@ -43,7 +45,21 @@ impl ChangeStream {
         let (looked_up, held, ready, end, failure, until, turn_bytes) = Default::default();
         let uses_plain = output.filter().is_some() && presentation == Presentation::default();
         let source = EventSource::new(watched, token.position.time, uses_plain);
-        Self { source, presentation, looked_up, output, held, ready, token, end, failure, until, turn_bytes }
+        let owes_fragments = token.is_inside_event();
+        Self {
+            owes_fragments,
+            source,
+            presentation,
+            looked_up,
+            output,
+            held,
+            ready,
+            token,
+            end,
+            failure,
+            until,
+            turn_bytes,
+        }
     }
 
     pub(in crate::read) fn wait_until(&mut self, until: Instant) {
@@ -126,7 +142,7 @@ impl ChangeStream {
         {
             return Ok(());
         }
-        let token = ResumeToken { cluster: self.token.cluster, position: event.position.clone(), part: Part::WHOLE };
+        let token = ResumeToken::after(self.token.cluster, &event.position);
         let end = event.invalidates(&self.source.watched).then(|| token.with(Part::INVALIDATE));
         if *end.as_ref().unwrap_or(&token) <= self.token {
             return Ok(());
@@ -141,6 +157,8 @@ impl ChangeStream {
                 Some(id) => self.held = Some((id, token, result)),
                 None => self.send(token, result)?,
             }
+        } else if event.position == self.token.position && self.owes_fragments {
+            return Err(made_differently());
         }
         if let Some((invalidate, end)) = invalidate {
             if let Some(result) = self.output.transform(&end, invalidate)? {
@@ -153,9 +171,21 @@ impl ChangeStream {
 
     fn send(&mut self, token: ResumeToken, result: RawDocumentBuf) -> Result<(), Cause> {
         let fragments = self.output.split(token, result, self.presentation.is_for_backup)?;
-        self.ready.extend(fragments.into_iter().filter(|(token, _)| *token > self.token));
+        let is_last_sent =
+            |(it, _): &(ResumeToken, _)| *it == self.token || ResumeToken { digest: None, ..it.clone() } == self.token;
+        let sent = match std::mem::take(&mut self.owes_fragments) {
+            true => 1 + fragments.iter().position(is_last_sent).ok_or_else(made_differently)?,
+            false => 0,
+        };
+        self.ready.extend(fragments.into_iter().skip(sent).filter(|(token, _)| *token > self.token));
         Ok(())
     }
+}
+
+fn made_differently() -> Cause {
+    let message = "this token is inside a split event, which its lookup or its pipeline now makes differently; \
+                   discard its fragments, and resume after the event before it";
+    Cause::new(Code::ChangeStreamFatalError, message)
 }
 
 fn invalidate(token: &ResumeToken, cause: &RawDocumentBuf) -> RawDocumentBuf {
