@@ -69,6 +69,10 @@ impl Merge {
         self.has_listed && self.sources.values().all(|source| source.has_answered)
     }
 
+    pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.sources.keys().copied()
+    }
+
     /// Asks each group once, and gives the events that all have now been read past. It may fail, or be dropped, and be called again.
     pub(crate) async fn advance(
         &mut self,

@@ -11,9 +11,10 @@ mod recording;
 mod settings;
 mod tail;
 mod token;
+mod turns;
 
 use std::cell::RefCell;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 pub(crate) use self::event::Event;
 pub use self::event::{FullDocument, Presentation, Watched};
@@ -23,6 +24,8 @@ pub use self::settings::ChangeSettings;
 use self::tail::{Tail, Waiters};
 pub(crate) use self::token::Part;
 pub use self::token::ResumeToken;
+use self::turns::Turns;
+pub(crate) use self::turns::{Ticket, Turn};
 use crate::handle::{handle, own_state};
 use crate::replays::Replays;
 use crate::runtime::Chores;
@@ -39,6 +42,7 @@ own_state!(Changes in changes);
 pub(crate) struct Shared {
     tail: Mutex<Tail>,
     lookups: Mutex<Lookups>,
+    turns: Arc<Mutex<Turns>>,
     events_sent: Counter,
 }
 

@@ -99,7 +99,7 @@ impl Results {
                     Box::pin(tail.next(&mut self.found, operation, &mut pacer, documents.is_empty())).await?
                 }
                 (None, None) => match &mut self.changes {
-                    Some(stream) => Box::pin(stream.next(operation, &mut pacer, documents.is_empty())).await?,
+                    Some(stream) => Box::pin(stream.next(operation, &mut pacer, bytes)).await?,
                     None => self.found.next(operation, &mut pacer).await?.map(|found| match &mut self.buckets {
                         Some(buckets) => shared(buckets.pack(trusted(&found))),
                         None => found,
@@ -130,7 +130,7 @@ impl Results {
     /// Makes room for a batch of `bytes`, unless memory is short and the batch `may_stop`.
     async fn borrow(&mut self, operation: &mut Operation, bytes: usize, may_stop: bool) -> Result<bool, Cause> {
         let borrower = operation.borrower().expect("only a tenant's batch borrows").clone();
-        let bytes = bytes.next_power_of_two().min(bytes.next_multiple_of(LOAN_STEP_BYTES));
+        let bytes = loan_for(bytes);
         if may_stop {
             return Ok(borrower.try_grow(&mut operation.batch_loan, bytes));
         }
@@ -155,6 +155,7 @@ impl Results {
 
     /// Counts what it holds while its client is away.
     pub(super) fn put_aside(&mut self, share: &Resources) -> Result<(), Cause> {
+        self.changes.iter_mut().for_each(|stream| stream.put_aside());
         if share.is_tight(self.bytes()) {
             self.spill(share)?;
         }
@@ -163,6 +164,10 @@ impl Results {
     }
 
     fn spill(&mut self, resources: &Resources) -> Result<(), Cause> {
+        if let Some(later) = self.changes.as_mut().map(|stream| stream.shed()).filter(|later| !later.is_empty()) {
+            let earlier: Vec<_> = std::iter::from_fn(|| self.ready.pop().transpose()).collect::<Result<_, _>>()?;
+            self.ready = [earlier, later].concat().into();
+        }
         self.ready.spill(resources);
         let found = self.aggregation.as_deref_mut().and_then(Aggregation::found).unwrap_or(&mut self.found);
         found.scan.iter_mut().for_each(|scan| scan.spill(resources));
@@ -235,6 +240,10 @@ impl Found {
             None => Ok(document),
         }
     }
+}
+
+pub(super) fn loan_for(batch_bytes: usize) -> usize {
+    batch_bytes.next_power_of_two().min(batch_bytes.next_multiple_of(LOAN_STEP_BYTES))
 }
 
 fn shrink(memory: &mut Option<Reservation>, bytes: usize) -> Result<(), Cause> {

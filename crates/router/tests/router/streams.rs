@@ -430,6 +430,34 @@ fn three_hundred_streams_cost_the_groups_no_more_than_one() {
 }
 
 #[test]
+fn streams_that_are_behind_read_a_few_at_a_time_and_all_catch_up() {
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    (0..30).for_each(|site| cluster.add_one(site % 3));
+    let resume = |_| cluster.run(0, start(STOCK, StreamStart::ResumeAfter(opening.clone()))).unwrap();
+    let opened: Vec<_> = (0..100).map(resume).collect();
+    let is_read =
+        |group, request: &Request| group == G0 && matches!(request, Request::Changes(ChangesRequest::ReadChanges(_)));
+    cluster.lose(move |group, request| if is_read(group, request) { Lose::Reply } else { Lose::Nothing });
+    cluster.requests.clear();
+    let follow = |batch: Batch| {
+        cluster.start(0, async move |client| -> Result<Vec<Document>> {
+            let mut events = Vec::new();
+            while events.len() < 30 {
+                events.extend(client.begin().await?.get_more(STOCK, batch.cursor.unwrap(), None).await?.documents);
+            }
+            Ok(events)
+        })
+    };
+    let streams: Vec<_> = opened.into_iter().map(follow).collect();
+    cluster.pass(50);
+    let unanswered = cluster.requests.iter().filter(|(group, request)| is_read(*group, request)).count();
+    assert!((1..10).contains(&unanswered), "{unanswered} pages were asked for at once");
+    cluster.heal();
+    streams.into_iter().for_each(|stream| assert_eq!(cluster.finish(stream).unwrap().len(), 30));
+}
+
+#[test]
 fn a_group_that_comes_and_goes_between_two_listings_is_not_passed_over() {
     let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200))).split_by_site();
     let mut batch = cluster.run(2, start("freight", StreamStart::Now)).unwrap();

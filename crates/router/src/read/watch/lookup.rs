@@ -26,13 +26,13 @@ impl LookedUp {
         self.0.values().flatten().map(Document::len).sum()
     }
 
-    /// For the first of these events.
-    pub(super) async fn take(
-        &mut self,
-        operation: &Operation,
-        events: &VecDeque<Arc<Event>>,
-    ) -> Result<Option<Document>, Cause> {
-        let Some(first) = events.front().filter(|event| event.updated().is_some()) else { return Ok(None) };
+    pub(super) fn take(&mut self, event: &Position) -> Option<Document> {
+        self.0.remove(event).flatten()
+    }
+
+    /// For the first of these events, and perhaps others. Gives the size of the first's.
+    pub(super) async fn fetch(&mut self, operation: &Operation, events: &VecDeque<Arc<Event>>) -> Result<usize, Cause> {
+        let Some(first) = events.front().filter(|event| event.updated().is_some()) else { return Ok(0) };
         if !self.0.contains_key(&first.position) {
             let updates = events.iter().take(AHEAD_EVENTS_MAX).filter_map(|event| Some((event, event.updated()?)));
             let reads = updates.map(|(event, (collection, key))| async move {
@@ -48,7 +48,7 @@ impl LookedUp {
                 self.0.insert(position.clone(), found);
             }
         }
-        Ok(self.0.remove(&first.position).flatten())
+        Ok(self.0[&first.position].as_ref().map_or(0, Document::len))
     }
 }
 

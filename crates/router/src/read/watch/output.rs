@@ -5,7 +5,8 @@ use std::hash::Hasher;
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use siphasher::sip::SipHasher13;
 use waybill_document::{
-    Code, DOCUMENT_BYTES_MAX, Environment, Filter, Pipeline, Variables, field, may_be_random, trusted,
+    Code, DOCUMENT_BYTES_MAX, Environment, Filter, PARSED_GROWTH, PatternMeter, Pipeline, Variables, field,
+    may_be_random, trusted,
 };
 use waybill_protocol::{Document, VersionGate};
 
@@ -25,6 +26,7 @@ pub(super) struct Output {
     pipeline: Option<Pipeline>,
     /// Its first stage, if that is a `$match`.
     filter: Option<Filter>,
+    filter_bytes: usize,
     may_split: bool,
     has_digests: bool,
 }
@@ -63,9 +65,17 @@ impl Output {
         let first = bound.get_document(0).ok().filter(|_| operation.collation.unwrap_or_default().is_simple());
         // An event that passes is tested again by the pipeline, which would draw twice.
         let first = first.filter(|stage| !may_be_random(stage.as_bytes()));
+        let patterns = PatternMeter::start();
         let filter = first.and_then(|stage| Filter::parse(stage.get_document("$match").ok()?).ok());
         let (filter, pipeline) = (filter.filter(Filter::is_plain), (!stages.is_empty()).then_some(pipeline));
-        Ok(Self { pipeline, filter, may_split: split.is_some(), has_digests })
+        let written = first.filter(|_| filter.is_some()).map(|stage| stage.as_bytes().len());
+        let filter_bytes = written.map_or(0, |written| PARSED_GROWTH * written + patterns.bytes());
+        Ok(Self { pipeline, filter, filter_bytes, may_split: split.is_some(), has_digests })
+    }
+
+    /// The pipeline counts its own.
+    pub(super) fn bytes(&self) -> usize {
+        self.filter_bytes
     }
 
     pub(super) fn filter(&self) -> Option<&Filter> {

@@ -1,17 +1,22 @@
 //! Where one stream's events come from: the router's tail, or while it is behind that, the groups.
+//!
+//! Invariant: what a stream has read for itself is counted as its client's memory, or else it keeps its turn at reading.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use waybill_document::Reservation;
 use waybill_protocol::{Instant, Position, Timestamp};
 
-use crate::changes::{Changes, Event, Merge, Watched};
+use crate::changes::{Changes, Event, Merge, Ticket, Turn, Watched};
 use crate::error::{Cause, is_transient};
+use crate::operation::Operation;
 
-/// A round of requests gets this long however short the client's wait, or such a client would never get anywhere.
-const ROUND_TIME_MIN: Duration = Duration::from_secs(2);
+/// A round of requests gets the first however short the client's wait, or such a client would never get anywhere. That doubles
+/// up to the second while groups that can be reached take longer.
+const ROUND_TIMES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(16)];
 const STALLED_PAUSE: Duration = Duration::from_millis(15);
 
 pub(super) struct EventSource {
@@ -19,14 +24,37 @@ pub(super) struct EventSource {
     pub(super) events: VecDeque<Arc<Event>>,
     /// Where `events` end.
     next: Position,
+    /// It was last rewound to this event, whose row may have earlier ones.
+    first: Position,
     merge: Option<Merge>,
     /// Its stream filters by `Event::plain`.
     pub(super) uses_plain: bool,
+    ticket: Option<Ticket>,
+    turn: Option<Turn>,
+    memory: Option<Reservation>,
+    round_time: Duration,
+    /// Whether it has read the groups for the present batch.
+    has_read: bool,
+}
+
+/// Enough to find an event again.
+#[derive(Clone)]
+pub(super) struct Bookmark {
+    row: Position,
+    event: Position,
+}
+
+impl Bookmark {
+    pub(super) fn of(event: &Event) -> Self {
+        Self { row: event.row_position(), event: event.position.clone() }
+    }
 }
 
 impl EventSource {
     pub(super) fn new(watched: Watched, from: Timestamp, uses_plain: bool) -> Self {
-        Self { watched, events: VecDeque::new(), next: Position::start_of(from), merge: None, uses_plain }
+        let (events, first, merge, ticket, turn, memory, has_read) = Default::default();
+        let (next, round_time) = (Position::start_of(from), ROUND_TIMES[0]);
+        Self { watched, events, next, first, merge, uses_plain, ticket, turn, memory, round_time, has_read }
     }
 
     /// No event that is still to come is earlier.
@@ -36,17 +64,37 @@ impl EventSource {
 
     pub(super) fn bytes(&self) -> usize {
         let bytes = |event: &Arc<Event>| event.bytes() + usize::from(self.uses_plain) * event.plain_bytes_max();
-        self.events.iter().map(bytes).sum::<usize>() + self.merge.as_ref().map_or(0, Merge::bytes)
+        let list_bytes = self.events.capacity() * size_of::<Arc<Event>>();
+        list_bytes + self.events.iter().map(bytes).sum::<usize>() + self.merge.as_ref().map_or(0, Merge::bytes)
     }
 
-    /// Takes one step towards more events. False if it has waited until then in vain.
+    /// Lets go of all that it holds. It will go on from that event, or else from the next.
+    pub(super) fn rewind(&mut self, to: Option<Bookmark>) {
+        if let Some(Bookmark { row, event }) = to.or_else(|| self.events.front().map(|event| Bookmark::of(event))) {
+            (self.next, self.first) = (row, event);
+        }
+        (self.events, self.merge, self.turn, self.memory) = Default::default();
+    }
+
+    /// Ends a batch, after which its cursor counts its `bytes`. The tail's events cost nothing to take again.
+    pub(super) fn put_aside(&mut self) {
+        if self.merge.is_none() {
+            self.rewind(None);
+        }
+        (self.turn, self.memory, self.has_read) = Default::default();
+    }
+
+    /// Takes one step towards more events. False if it has waited until then in vain. One that `is_urgent` passes the queue.
     ///
     /// A group that cannot be reached is only a wait. An error would use up a driver's one attempt to resume.
-    pub(super) async fn fill(&mut self, worker: &Changes, until: Instant) -> Result<bool, Cause> {
-        let before = self.next.clone();
+    pub(super) async fn fill(&mut self, operation: &Operation, until: Instant, is_urgent: bool) -> Result<bool, Cause> {
+        if self.turn.is_some() {
+            self.rewind(None);
+        }
+        let (worker, before) = (&operation.worker, self.next.clone());
         if let Some(taken) = worker.take_from_tail(&self.watched, &self.next, self.uses_plain) {
-            self.events.extend(taken.events);
-            (self.next, self.merge) = (taken.next, None);
+            self.events.extend(taken.events.into_iter().filter(|event| event.position >= self.first));
+            (self.next, self.merge, self.ticket, self.memory) = (taken.next, None, None, None);
             let Some(count) = taken.ends_at.filter(|_| self.next == before) else { return Ok(true) };
             let may_wait = worker.now().instant < until;
             if may_wait {
@@ -54,24 +102,46 @@ impl EventSource {
             }
             return Ok(may_wait);
         }
-        let (merge, scopes) =
-            (self.merge.get_or_insert_with(|| Merge::new(before.clone())), [self.watched.name.clone()].into());
-        let limit = until.max(worker.now().instant + ROUND_TIME_MIN);
-        let round = worker.until(limit, pin!(merge.advance(worker, &scopes, worker.floor()))).await;
-        match round {
-            Some(Ok(events)) => {
-                self.events.extend(events.into_iter().filter(|event| event.is_within(&self.watched)));
-                self.next = merge.position().clone();
-                if !self.events.is_empty() || !merge.has_heard_all() {
-                    return Ok(true);
-                }
-            }
-            Some(Err(cause)) if !is_transient(cause.code) => return Err(cause),
-            _ => {}
+        if self.has_read && worker.now().instant >= until {
+            return Ok(false);
+        }
+        let bytes = self.bytes();
+        self.memory.as_mut().map_or(Ok(()), |memory| memory.resize(bytes))?;
+        let ticket = *self.ticket.get_or_insert_with(|| worker.queue_for_turn(operation.tenant));
+        let Some(turn) = worker.await_turn_to_read(if is_urgent { ticket.at_front() } else { ticket }, until).await
+        else {
+            return Ok(false);
+        };
+        (self.ticket, self.memory, self.has_read) = (None, None, true);
+        self.read_groups(worker).await?;
+        let (share, bytes) = (operation.share(), self.bytes());
+        if share.is_tight(bytes) || self.memory.insert(share.reserve()).resize(bytes).is_err() {
+            self.turn = Some(turn);
         }
         if self.next == before {
             worker.sleep(STALLED_PAUSE.min(until - worker.now().instant)).await;
         }
-        Ok(worker.now().instant < until)
+        Ok(!self.events.is_empty() || worker.now().instant < until)
+    }
+
+    async fn read_groups(&mut self, worker: &Changes) -> Result<(), Cause> {
+        let merge = self.merge.get_or_insert_with(|| Merge::new(self.next.clone()));
+        let scopes = [self.watched.name.clone()].into();
+        loop {
+            let limit = worker.now().instant + self.round_time;
+            let round = worker.until(limit, pin!(merge.advance(worker, &scopes, worker.floor()))).await;
+            let is_slow = round.is_none() && !merge.groups().any(|group| worker.is_troubled(group));
+            self.round_time = if is_slow { ROUND_TIMES[1].min(2 * self.round_time) } else { ROUND_TIMES[0] };
+            let events = match round {
+                Some(Ok(events)) => events.into_iter(),
+                Some(Err(cause)) if !is_transient(cause.code) => return Err(cause),
+                _ => return Ok(()),
+            };
+            self.events.extend(events.filter(|event| event.position >= self.first && event.is_within(&self.watched)));
+            self.next = merge.position().clone();
+            if !self.events.is_empty() || merge.has_heard_all() {
+                return Ok(());
+            }
+        }
     }
 }

@@ -1,32 +1,38 @@
 //! One change stream between two batches.
 //!
 //! Invariant: a stream that is opened at `token` gives exactly what this one has still to give.
+//!
+//! Invariant: its own copy of an event is made only once its batch has borrowed the memory. While it waits for that it holds no
+//! event, since any can be had again.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bson::{RawDocumentBuf, cstr, rawdoc};
-use waybill_document::field;
-use waybill_protocol::{Document, Instant, TransactionId};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, field};
+use waybill_protocol::{Document, Instant, Position, TransactionId};
 
 use super::lookup::LookedUp;
 use super::output::Output;
-use super::source::EventSource;
+use super::source::{Bookmark, EventSource};
 use crate::changes::{FullDocument, Part, Presentation, ResumeToken, Watched};
 use crate::error::{Cause, is_transient};
-use crate::operation::Operation;
+use crate::operation::{Loan, Operation};
+use crate::read::results::loan_for;
 use crate::read::shared;
 use crate::runtime::Pacer;
 
 /// Showing an event is not metered, as a pipeline's work is. So a stream gives way after this much of it.
 const TURN_BYTES: usize = 512 << 10;
+/// How long a stream may take to find an event again, once it has been lent the memory for it.
+const RETURN_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub(in crate::read) struct ChangeStream {
     source: EventSource,
     presentation: Presentation,
     looked_up: LookedUp,
     output: Output,
-    /// A transaction's latest result, until it is known whether the pipeline lets another through.
-    held: Option<(TransactionId, ResumeToken, RawDocumentBuf)>,
+    held: Option<Held>,
     ready: VecDeque<(ResumeToken, RawDocumentBuf)>,
     token: ResumeToken,
     /// It was resumed inside a split event, whose rest has yet to be made.
@@ -38,6 +44,25 @@ pub(in crate::read) struct ChangeStream {
     /// An empty batch waits until then.
     until: Instant,
     turn_bytes: usize,
+    /// The event that this batch has waited for memory for, and by when it must have come again.
+    awaited: Option<(Position, Instant)>,
+}
+
+/// A transaction's latest result, until it is known whether the pipeline lets another through.
+struct Held {
+    transaction: TransactionId,
+    bookmark: Bookmark,
+    token: ResumeToken,
+    result: RawDocumentBuf,
+}
+
+#[derive(PartialEq)]
+enum Room {
+    Made,
+    /// After a wait, for which the stream was rewound.
+    Awaited,
+    /// The batch should end.
+    Lacking,
 }
 
 impl ChangeStream {
@@ -59,6 +84,7 @@ impl ChangeStream {
             failure,
             until,
             turn_bytes,
+            awaited: None,
         }
     }
 
@@ -71,9 +97,42 @@ impl ChangeStream {
     }
 
     pub(in crate::read) fn bytes(&self) -> usize {
-        let results = self.ready.iter().map(|(_, result)| result).chain(self.held.iter().map(|(.., result)| result));
-        let result_bytes: usize = results.map(|result| result.as_bytes().len()).sum();
-        size_of::<Self>() + self.source.bytes() + self.looked_up.bytes() + result_bytes
+        let ready_bytes: usize = self.ready.iter().map(|(_, result)| result.as_bytes().len()).sum();
+        size_of::<Self>()
+            + self.source.bytes()
+            + self.looked_up.bytes()
+            + self.output.bytes()
+            + self.held_bytes()
+            + ready_bytes
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.held.as_ref().map_or(0, |held| held.result.as_bytes().len())
+    }
+
+    /// Ends a batch.
+    pub(in crate::read) fn put_aside(&mut self) {
+        self.awaited = None;
+        self.source.put_aside();
+    }
+
+    /// Lets go of all that it can make again. Gives the results that are ready, which then count as sent.
+    pub(in crate::read) fn shed(&mut self) -> Vec<Document> {
+        self.rewind();
+        std::iter::from_fn(|| self.pop_ready()).collect()
+    }
+
+    fn rewind(&mut self) {
+        // A small one stays, or a long transaction of which the pipeline drops the rest might never be passed.
+        let large = self.held.take_if(|held| !Loan::default().covers(held.result.as_bytes().len()));
+        self.source.rewind(large.map(|held| held.bookmark));
+        self.looked_up = LookedUp::default();
+    }
+
+    fn pop_ready(&mut self) -> Option<Document> {
+        let (token, result) = self.ready.pop_front()?;
+        self.token = token;
+        Some(shared(result))
     }
 
     /// It moves on even while there are no results, so that an idle stream's does not expire.
@@ -81,67 +140,105 @@ impl ChangeStream {
         if !self.ready.is_empty() || self.failure.is_some() {
             return self.token.clone();
         }
-        let time = self.held.as_ref().map_or(self.source.time(), |(_, held, _)| held.position.time);
+        let time = self.held.as_ref().map_or(self.source.time(), |held| held.token.position.time);
         self.end.clone().unwrap_or_else(|| ResumeToken::start_of(self.token.cluster, time).max(self.token.clone()))
     }
 
-    /// Only a batch that `is_empty` waits, or fails.
+    /// For a batch that has `batch_bytes` so far. Only an empty one waits, or fails.
     pub(in crate::read) async fn next(
         &mut self,
-        operation: &Operation,
+        operation: &mut Operation,
         pacer: &mut Pacer,
-        is_empty: bool,
+        batch_bytes: usize,
     ) -> Result<Option<Document>, Cause> {
         while self.ready.is_empty() && self.end.is_none() && self.failure.is_none() {
-            match self.step(operation, is_empty).await {
+            if self.turn_bytes >= TURN_BYTES || pacer.is_due() {
+                // A pipeline may have made what is held far larger than its event.
+                if self.make_room(operation, batch_bytes, 0).await == Room::Lacking {
+                    break;
+                }
+                self.turn_bytes = 0;
+                pacer.pause().await;
+            }
+            match self.step(operation, batch_bytes).await {
                 Ok(true) => {}
                 Ok(false) => break,
                 Err(cause) => self.failure = Some(cause),
             }
-            if self.turn_bytes >= TURN_BYTES || pacer.is_due() {
-                self.turn_bytes = 0;
-                pacer.pause().await;
-            }
         }
-        let Some((token, result)) = self.ready.pop_front() else {
-            return self.failure.clone().filter(|_| is_empty).map_or(Ok(None), Err);
+        let Some(result) = self.pop_ready() else {
+            return self.failure.clone().filter(|_| batch_bytes == 0).map_or(Ok(None), Err);
         };
-        self.token = token;
         operation.worker.count_event_sent();
-        Ok(Some(shared(result)))
+        Ok(Some(result))
     }
 
     /// False if the batch should end here.
-    async fn step(&mut self, operation: &Operation, may_wait: bool) -> Result<bool, Cause> {
+    async fn step(&mut self, operation: &mut Operation, batch_bytes: usize) -> Result<bool, Cause> {
         let (next, time) = (self.source.events.front(), self.source.time());
-        let is_over = |(id, token, _): &mut (TransactionId, ResumeToken, _)| {
-            time > token.position.time || next.is_some_and(|next| next.transaction != Some(*id))
+        let is_over = |held: &mut Held| {
+            time > held.token.position.time || next.is_some_and(|next| next.transaction != Some(held.transaction))
         };
-        if let Some((_, token, mut last)) = self.held.take_if(is_over) {
-            last.append(cstr!("lastInTransaction"), true);
-            return self.send(token, last).map(|()| true);
+        if let Some(mut last) = self.held.take_if(is_over) {
+            last.result.append(cstr!("lastInTransaction"), true);
+            return self.send(last.token, last.result).map(|()| true);
         }
-        if next.is_none() {
-            return Ok(may_wait && Box::pin(self.source.fill(&operation.worker, self.until)).await?);
+        let Some(next) = next else { return Ok(batch_bytes == 0 && Box::pin(self.fill(operation)).await?) };
+        self.turn_bytes += next.bytes();
+        if let Some(filter) = self.output.filter().filter(|_| self.source.uses_plain)
+            && next.plain(self.token.cluster).is_some_and(|plain| filter.matches(plain).is_ok_and(|it| !it))
+        {
+            self.source.events.pop_front();
+            return Ok(true);
         }
-        let mut looked_up = None;
+        let mut bytes = next.bytes().max(next.plain_bytes_max());
         if self.presentation.full_document == FullDocument::UpdateLookup {
-            match Box::pin(self.looked_up.take(operation, &self.source.events)).await {
+            match Box::pin(self.looked_up.fetch(operation, &self.source.events)).await {
                 Err(cause) if is_transient(cause.code) => return Ok(false),
-                found => looked_up = found?,
+                fetched => bytes += fetched?,
             }
         }
-        self.show_next(looked_up).map(|()| true)
+        match self.make_room(operation, batch_bytes, bytes).await {
+            Room::Made => self.show_next().map(|()| true),
+            room => Ok(room == Room::Awaited),
+        }
     }
 
-    fn show_next(&mut self, looked_up: Option<Document>) -> Result<(), Cause> {
-        let event = self.source.events.pop_front().expect("the caller found one");
-        self.turn_bytes += event.bytes();
-        if let Some(filter) = self.output.filter().filter(|_| self.source.uses_plain)
-            && event.plain(self.token.cluster).is_some_and(|plain| filter.matches(plain).is_ok_and(|it| !it))
-        {
-            return Ok(());
+    async fn fill(&mut self, operation: &mut Operation) -> Result<bool, Cause> {
+        if self.awaited.is_none() && self.held.is_none() {
+            // It may wait for long, and the pipeline has dropped whatever it borrowed for.
+            operation.batch_loan = Loan::default();
         }
+        let until = self.awaited.as_ref().map_or(self.until, |(_, until)| *until);
+        self.source.fill(operation, until, self.awaited.is_some()).await
+    }
+
+    /// Has the batch borrow for what it has, what is held, and `more`.
+    async fn make_room(&mut self, operation: &mut Operation, batch_bytes: usize, more: usize) -> Room {
+        let bytes = batch_bytes + self.held_bytes() + more;
+        if batch_bytes > 0 && bytes > DOCUMENT_BYTES_MAX {
+            return Room::Lacking;
+        } else if operation.batch_loan.covers(bytes) {
+            return Room::Made;
+        }
+        let Some(borrower) = operation.borrower().cloned() else { return Room::Made };
+        if borrower.grow_now(&mut operation.batch_loan, loan_for(bytes)) {
+            return Room::Made;
+        } else if batch_bytes > 0 {
+            return Room::Lacking;
+        }
+        let next = self.source.events.front().map(|event| &event.position).filter(|_| more > 0);
+        let awaited = next.or(self.held.as_ref().map(|held| &held.token.position)).cloned();
+        self.rewind();
+        Box::pin(borrower.grow(&mut operation.batch_loan, loan_for(bytes), &operation.worker)).await;
+        self.awaited = awaited.map(|event| (event, operation.worker.now().instant + RETURN_TIME_MAX));
+        Room::Awaited
+    }
+
+    fn show_next(&mut self) -> Result<(), Cause> {
+        let event = self.source.events.pop_front().expect("the caller found one");
+        let looked_up = self.looked_up.take(&event.position);
+        self.awaited.take_if(|(awaited, _)| *awaited <= event.position);
         let token = ResumeToken::after(self.token.cluster, &event.position);
         let end = event.invalidates(&self.source.watched).then(|| token.with(Part::INVALIDATE));
         if *end.as_ref().unwrap_or(&token) <= self.token {
@@ -150,11 +247,13 @@ impl ChangeStream {
         let Some(shown) = event.render(&token, self.presentation, looked_up.as_deref())? else { return Ok(()) };
         let invalidate = end.map(|end| (invalidate(&end, &shown), end));
         if let Some(result) = self.output.transform(&token, shown)? {
-            if let Some((_, token, earlier)) = self.held.take() {
-                self.send(token, earlier)?;
+            if let Some(earlier) = self.held.take() {
+                self.send(earlier.token, earlier.result)?;
             }
             match event.transaction {
-                Some(id) => self.held = Some((id, token, result)),
+                Some(transaction) => {
+                    self.held = Some(Held { transaction, bookmark: Bookmark::of(&event), token, result })
+                }
                 None => self.send(token, result)?,
             }
         } else if event.position == self.token.position && self.owes_fragments {
