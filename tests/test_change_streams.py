@@ -217,6 +217,21 @@ def test_images_are_kept_only_while_the_option_is_on(db):
     assert collection.options() == {}
 
 
+def test_an_image_is_required_only_of_an_event_that_could_match(db):
+    db.create_collection("a", **IMAGES)
+    ours = [{"$match": {"operationType": "update"}}, {"$match": {"ns.coll": "a", "fullDocumentBeforeChange.n": 0}}]
+    by_image = [[{"$match": it}] for it in ({"fullDocumentBeforeChange.n": 0}, {"$expr": {"$eq": ["$$ROOT.fullDocumentBeforeChange.n", 0]}})]
+    first, *others = (db.watch(stages, full_document_before_change="required") for stages in [ours, *by_image])
+    for collection in (db.b, db.a):
+        collection.insert_one({"_id": 1, "n": 0})
+        collection.update_one({}, {"$inc": {"n": 1}})
+    with first:
+        assert take(first, 1)[0]["fullDocumentBeforeChange"] == {"_id": 1, "n": 0}
+    for stream in others:
+        with fails(47):
+            take(stream, 1)
+
+
 def test_a_large_event_is_split_and_can_be_resumed_in_the_middle(db):
     collection = db.create_collection("a", **IMAGES)
     collection.insert_one({"_id": 1, "text": "a" * (9 << 20)})

@@ -62,6 +62,14 @@ pub enum FullDocument {
     Required,
 }
 
+impl Presentation {
+    /// With `null` for an image that is required and missing.
+    pub(crate) fn lenient(self) -> Self {
+        let lenient = |wanted| if wanted == FullDocument::Required { FullDocument::WhenAvailable } else { wanted };
+        Self { full_document: lenient(self.full_document), before_change: lenient(self.before_change), ..self }
+    }
+}
+
 impl Watched {
     fn includes(&self, namespace: &str) -> bool {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, ""));

@@ -2,7 +2,7 @@
 
 use std::hash::Hasher;
 
-use bson::{RawDocumentBuf, cstr, rawdoc};
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use siphasher::sip::SipHasher13;
 use waybill_document::{
     Code, DOCUMENT_BYTES_MAX, Environment, Filter, PARSED_GROWTH, PatternMeter, Pipeline, Variables, field,
@@ -24,7 +24,7 @@ const FRAGMENT_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (8 << 10);
 
 pub(super) struct Output {
     pipeline: Option<Pipeline>,
-    /// Its first stage, if that is a `$match`.
+    /// The `$match` stages that it begins with.
     filter: Option<Filter>,
     filter_bytes: usize,
     may_split: bool,
@@ -62,14 +62,14 @@ impl Output {
                 format!("{name} is not permitted in a $changeStream pipeline"),
             ));
         }
-        let first = bound.get_document(0).ok().filter(|_| operation.collation.unwrap_or_default().is_simple());
+        let matches = bound.into_iter().map_while(|stage| stage.ok()?.as_document()?.get_document("$match").ok());
         // An event that passes is tested again by the pipeline, which would draw twice.
-        let first = first.filter(|stage| !may_be_random(stage.as_bytes()));
-        let patterns = PatternMeter::start();
-        let filter = first.and_then(|stage| Filter::parse(stage.get_document("$match").ok()?).ok());
-        let (filter, pipeline) = (filter.filter(Filter::is_plain), (!stages.is_empty()).then_some(pipeline));
-        let written = first.filter(|_| filter.is_some()).map(|stage| stage.as_bytes().len());
-        let filter_bytes = written.map_or(0, |written| PARSED_GROWTH * written + patterns.bytes());
+        let matches: RawArrayBuf = matches.take_while(|filter| !may_be_random(filter.as_bytes())).collect();
+        let (written, patterns) = (rawdoc! { "$and": matches }, PatternMeter::start());
+        let filter =
+            Filter::parse(&operation.collation.unwrap_or_default().attach(&written)).ok().filter(Filter::is_plain);
+        let filter_bytes = filter.as_ref().map_or(0, |_| PARSED_GROWTH * written.as_bytes().len() + patterns.bytes());
+        let pipeline = (!stages.is_empty()).then_some(pipeline);
         Ok(Self { pipeline, filter, filter_bytes, may_split: split.is_some(), has_digests })
     }
 
@@ -80,6 +80,13 @@ impl Output {
 
     pub(super) fn filter(&self) -> Option<&Filter> {
         self.filter.as_ref()
+    }
+
+    /// For an event that has `null` for those that it lacks.
+    pub(super) fn drops_with_any_images(&self, event: &RawDocument) -> bool {
+        let is_missing =
+            |path: &str| path.split('.').next().and_then(|name| field(event, name)) == Some(RawBsonRef::Null);
+        self.filter.as_ref().is_some_and(|filter| filter.may_match(event, &is_missing).is_ok_and(|may| !may))
     }
 
     pub(super) fn transform(

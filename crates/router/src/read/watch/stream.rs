@@ -244,7 +244,14 @@ impl ChangeStream {
         if *end.as_ref().unwrap_or(&token) <= self.token {
             return Ok(());
         }
-        let Some(shown) = event.render(&token, self.presentation, looked_up.as_deref())? else { return Ok(()) };
+        let render = |presentation| event.render(&token, presentation, looked_up.as_deref());
+        let shown = match render(self.presentation) {
+            Err(_) if render(self.presentation.lenient())?.is_some_and(|it| self.output.drops_with_any_images(&it)) => {
+                None
+            }
+            shown => shown?,
+        };
+        let Some(shown) = shown else { return Ok(()) };
         let invalidate = end.map(|end| (invalidate(&end, &shown), end));
         if let Some(result) = self.output.transform(&token, shown)? {
             if let Some(earlier) = self.held.take() {
