@@ -148,6 +148,13 @@ def test_a_bad_pipeline_is_refused(db, stages, code):
         db.a.aggregate(stages)
 
 
+@pytest.mark.waybill_only
+def test_system_events_are_a_missing_feature(db):
+    db.a.aggregate([{"$changeStream": {"showSystemEvents": False}}]).close()
+    with fails(238, mentioning="showSystemEvents"):
+        db.a.aggregate([{"$changeStream": {"showSystemEvents": True}}])
+
+
 def test_views_and_internal_names_cannot_be_watched(client, db):
     db.create_collection("view", viewOn="a")
     for target, code in [(db.view, 166), (client.admin, 73), (client.config.a, 73)]:

@@ -32,6 +32,7 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "pipeline",
     "returnKey",
     "showRecordId",
+    "showSystemEvents",
     "size",
     "storageEngine",
     "tailable",
@@ -172,7 +173,9 @@ impl<'a> Arguments<'a> {
 pub(crate) const EMPTY_DOCUMENT: Document = Bytes::from_static(&[5, 0, 0, 0, 0]);
 
 fn asks_for_nothing(name: &str, value: RawBsonRef) -> bool {
-    let is_flag = ["awaitData", "capped", "clusteredIndex", "returnKey", "showRecordId", "tailable"].contains(&name);
+    let is_flag =
+        ["awaitData", "capped", "clusteredIndex", "returnKey", "showRecordId", "showSystemEvents", "tailable"]
+            .contains(&name);
     match value {
         RawBsonRef::Null => true,
         _ if is_flag => value == RawBsonRef::Boolean(false),
