@@ -528,3 +528,21 @@ def test_a_copy_keeps_up_through_kills_and_a_groups_removal():
             stock.insert_one({"_id": "end", "crates": 0})
             with stock.watch(resume_after=opening) as again:
                 assert follow(again) == follower.result()
+
+
+@pytest.mark.waybill_only
+def test_an_event_has_its_drivers_session_through_a_failover(monkeypatch):
+    monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", password := "a long enough password")
+    with Cluster.running(groups=2, settings={"auth": "true"}) as cluster, cluster.router(0, username="admin", password=password) as client:
+        stock, hold = shard(client.freight.stock), lambda mode: client.admin.command("configureFailPoint", "holdAfterVotes", mode=mode)
+        with stock.watch() as stream, client.start_session() as session, ThreadPoolExecutor() as pool:
+            session.with_transaction(lambda _: stock.insert_one({}, session=session))
+            session.start_transaction()
+            stock.insert_many([{"_id": key} for key in range(20)], session=session)
+            hold("alwaysOn")
+            commit = pool.submit(session.commit_transaction)
+            eventually(lambda: sum(bool(process.get("prepared")) for process in cluster.processes()) == 6, "both groups have voted")
+            with cluster.killed(cluster.primary("g0")):
+                hold("off")
+                commit.result()
+            assert {event["lsid"]["id"] for event in take(stream, 21)} == {session.session_id["id"]}

@@ -62,7 +62,8 @@ impl Position {
     }
 }
 
-/// What a transaction, or a write outside one, did to one document in all.
+/// What a transaction, or a write outside one, did to one document in all. In its row it is followed by the `SessionId` of its
+/// transaction's `PrepareAs`, if any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeRecord<'a> {
     /// First, so that a group can filter by it without decoding the rest.

@@ -24,6 +24,8 @@ impl VersionGate {
     pub const FIRST_POSITIONS: Self = Self(31);
     /// The token of a split event's fragment has a digest of the fragments so far.
     pub const FRAGMENT_DIGESTS: Self = Self(31);
+    /// A prepare, and the changes that it makes, may have the session's ID as its client gave it.
+    pub const GIVEN_SESSIONS: Self = Self(31);
     /// A prepare record says which shard keys its pins cover.
     pub const PINNED_KEYS: Self = Self(31);
     /// `validate` asks for an index as it is stored. Before, it counts one by an ordinary hint, which must then be obeyed.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::pairs;
 use crate::{
     Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, Decision, GroupId, Participation, PrecommitRecord, Prepare,
-    Reply, Request, Timestamp, TransactionId, Vote,
+    Reply, Request, SessionId, Timestamp, TransactionId, Vote,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub enum CommitRequest {
     Decide(Decide),
     DecideWithout(DecideWithout),
     Release(Release),
+    PrepareAs(PrepareAs),
 }
 
 pairs! {
@@ -32,6 +33,7 @@ pairs! {
         Reply::Done => None,
     }
     Prepare -> Vote { Reply::Vote(it) => it }
+    PrepareAs -> Vote { Reply::Vote(it) => it }
     Poll -> Vote { Reply::Vote(it) => it }
     PollWithout -> Vote { Reply::Vote(it) => it }
     Precommit -> Vote { Reply::Vote(it) => it }
@@ -47,6 +49,10 @@ pub struct Refresh {
     pub participation: Participation,
     pub snapshot: Timestamp,
 }
+
+/// With logins: a `Prepare`, and the session's ID as its client gave it, which change streams show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareAs(pub Prepare, pub SessionId);
 
 /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
 /// reported as a refusal.

@@ -7,7 +7,7 @@ use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
 use waybill_document::{Cap, Code, is_well_formed, trusted};
 use waybill_protocol::{
-    ChangeKind, ChangeRecord, CollectionId, Document, GroupIncarnation, IMAGES_OPTION, Position, Timestamp,
+    ChangeKind, ChangeRecord, CollectionId, Document, GroupIncarnation, IMAGES_OPTION, Position, SessionId, Timestamp,
     TransactionId, decode,
 };
 
@@ -22,6 +22,8 @@ pub(crate) struct Event {
     pub(crate) position: Position,
     pub(crate) namespace: String,
     pub(crate) transaction: Option<TransactionId>,
+    /// With logins, that transaction's session as its driver knows it.
+    given_session: Option<SessionId>,
     date: Timestamp,
     body: Body,
     plain: OnceLock<Option<Box<[u8]>>>,
@@ -89,9 +91,19 @@ impl Event {
             return Err(unexpected_reply());
         }
         let transaction = transaction.filter(|_| position.is_of_transaction());
+        let given_session =
+            transaction.and_then(|_| decode::<(ChangeRecord, SessionId)>(&row).ok()).map(|(_, given)| given);
         if !record.collection.is_system() {
             let namespace = record.namespace.to_owned();
-            push(Self { position, namespace, transaction, date, body: Body::Document(row), plain: OnceLock::new() });
+            push(Self {
+                position,
+                namespace,
+                transaction,
+                given_session,
+                date,
+                body: Body::Document(row),
+                plain: OnceLock::new(),
+            });
             return Ok(());
         }
         for (place, change) in (0_u16..).zip(DefinitionChange::list(&record)?) {
@@ -102,6 +114,7 @@ impl Event {
                 position,
                 namespace,
                 transaction,
+                given_session,
                 date,
                 body: Body::Definition(change),
                 plain: OnceLock::new(),
@@ -189,16 +202,20 @@ impl Event {
             event.append(cstr!("ns"), namespace_to_document(&self.namespace));
             event
         };
+        // A backup knows sessions as they are stored.
+        let given_session = self.given_session.filter(|_| !presentation.is_for_backup);
+        let transaction =
+            self.transaction.map(|id| TransactionId { session: given_session.unwrap_or(id.session), ..id });
         match &self.body {
             Body::Definition(change) if presentation.is_expanded || ends_a_name(change) => {
                 let event = show_definition(begin(change.kind.name(), change.collection), change, presentation);
-                Ok(Some(with_transaction(event, self.transaction)))
+                Ok(Some(with_transaction(event, transaction)))
             }
             Body::Definition(_) => Ok(None),
             Body::Document(row) => {
                 let mut record: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
                 if !presentation.is_for_backup {
-                    record.transaction = self.transaction;
+                    record.transaction = transaction;
                 }
                 let kind = match record.kind {
                     ChangeKind::Insert => "insert",

@@ -144,7 +144,8 @@ impl Coordinator {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
         let (mut superseded, mut is_precommitted, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next_answer().await {
-            let preparing = matches!(answer.request, Request::Commit(CommitRequest::Prepare(_)));
+            let preparing =
+                matches!(answer.request, Request::Commit(CommitRequest::Prepare(_) | CommitRequest::PrepareAs(_)));
             is_precommitted |= matches!(answer.request, Request::Commit(CommitRequest::Precommit(_)));
             let is_prepared = !prepared.is_empty();
             match answer.reply() {

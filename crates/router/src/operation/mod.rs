@@ -222,7 +222,8 @@ impl Operations {
                 let check_out = std::pin::pin!(self.check_out(id, start, at).map(Ok));
                 let transaction = limit.clone().apply(check_out).await.unwrap_or_else(|late| Err(late.into()));
                 let abort = |_: &Error| self.abort_open(id, "one of its statements could not start");
-                let (transaction, claim) = transaction.inspect_err(abort)?;
+                let (mut transaction, claim) = transaction.inspect_err(abort)?;
+                transaction.given_session = context.given_session.filter(|&given| given != id.session);
                 first_claim = claim;
                 Scope::Transaction(transaction)
             }

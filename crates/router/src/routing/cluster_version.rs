@@ -1,18 +1,31 @@
 //! Reading the cluster's version. `ddl/version.rs` raises it.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::SystemCollection::Settings;
 use waybill_document::trusted;
-use waybill_protocol::{OLDEST_FORMAT, VersionGate};
+use waybill_protocol::{GroupId, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate};
 
 use super::Routing;
 use crate::error::Cause;
+use crate::runtime::lock;
 
 pub(crate) const CLUSTER_VERSION_ID: &str = "clusterVersion";
+const ASKING_PERIOD: Duration = Duration::from_secs(1);
 
 impl Routing {
+    /// For work that must not ask the catalog each time, nor wait while it is silent. So it may be too low.
+    pub(crate) async fn recent_cluster_version(&self) -> u32 {
+        let (known, due) = (&self.process().cluster_version, &self.process().version_due);
+        if known.load(Relaxed) < NEWEST_FORMAT && self.now().instant >= *lock(due) {
+            self.unless_silent(&[GroupId::CATALOG], self.cluster_version()).await;
+            *lock(due) = self.now().instant + ASKING_PERIOD;
+        }
+        known.load(Relaxed)
+    }
+
     /// It needs the catalog only until this router has found the gate open.
     pub(crate) async fn is_open(&self, gate: VersionGate) -> Result<bool, Cause> {
         Ok(self.has_found_open(gate) || gate.is_open_at(self.cluster_version().await?))

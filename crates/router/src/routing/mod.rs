@@ -77,6 +77,8 @@ pub(crate) struct Shared {
     group_incarnations: GroupIncarnations,
     memberships: Memberships,
     routes: Routes,
+    /// When `recent_cluster_version` may ask again.
+    version_due: std::sync::Mutex<waybill_protocol::Instant>,
     /// The latest count that this router has read.
     restored_batches: AtomicU64,
     /// The highest that it has read.

@@ -29,7 +29,9 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Commit(CommitRequest::Poll(request::Poll { id, .. }))
         | Request::Commit(CommitRequest::PollWithout(request::PollWithout { id, .. }))
         | Request::Commit(CommitRequest::Precommit(request::Precommit { id, .. })) => return poll(*id),
-        Request::Commit(CommitRequest::Prepare(prepare)) => return poll(prepare.participation.id),
+        Request::Commit(CommitRequest::Prepare(prepare) | CommitRequest::PrepareAs(request::PrepareAs(prepare, _))) => {
+            return poll(prepare.participation.id);
+        }
         Request::Ledger(LedgerRequest::Namesakes(request::Namesakes(session))) => {
             return StandIn::Catalog(Request::from(request::Namesakes(session.kept_for(group))));
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use waybill_catalog::Groups;
 use waybill_document::trusted;
-use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Rule, Vote, request};
+use waybill_protocol::{
+    Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Rule, VersionGate, Vote, request,
+};
 
 use super::Transactions;
 use super::state::Transaction;
@@ -75,7 +77,12 @@ impl Transactions {
 }
 
 impl Commit {
-    async fn run(self, report: impl FnOnce(Outcome)) {
+    async fn run(mut self, report: impl FnOnce(Outcome)) {
+        if self.transaction.given_session.is_some()
+            && !VersionGate::GIVEN_SESSIONS.is_open_at(Box::pin(self.worker.recent_cluster_version()).await)
+        {
+            self.transaction.given_session = None;
+        }
         let (worker, attempt) = (&self.worker, self.transaction.attempt);
         self.park(HoldPoint::BeforePrepare).await;
         if self.doomed_by().is_some() {
@@ -212,9 +219,8 @@ impl Commit {
             None => true,
         };
         let poll = || request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
-        let prepares = worker.call_each(&self.groups, |group| {
-            if may_prepare { VoteRequest::new(self.prepare(group)) } else { VoteRequest::new(poll()) }
-        });
+        let prepares = worker
+            .call_each(&self.groups, |group| if may_prepare { self.prepare(group) } else { VoteRequest::new(poll()) });
         let tally = pin!(worker.tally(transaction.id, transaction.attempt, prepares));
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
@@ -230,10 +236,10 @@ impl Commit {
         self.worker.call(first, self.prepare(first), self.transaction.watch(first)).await
     }
 
-    fn prepare(&self, group: GroupId) -> Prepare {
+    fn prepare(&self, group: GroupId) -> VoteRequest {
         let pins = || self.transaction.read_set.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipts.first().filter(|(home, _)| *home != group);
-        Prepare {
+        let prepare = Prepare {
             pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),
             pinned_keys: pins()
                 .map(|(read, _)| (read.route.entry().id, read.route.keys_around(trusted(&read.query.filter))))
@@ -246,6 +252,10 @@ impl Commit {
             posted_at: self.transaction.posted_at,
             receipt: self.receipts.iter().find(|(keeper, _)| *keeper == group).map(|(_, receipt)| receipt.clone()),
             receipt_elsewhere: elsewhere.map(|(_, receipt)| (receipt.id, receipt.collection.id)),
+        };
+        match self.transaction.given_session {
+            Some(given) => VoteRequest::new(request::PrepareAs(prepare, given)),
+            None => VoteRequest::new(prepare),
         }
     }
 

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_document::{IndexSpec, Reservation, Resources};
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Term, Timestamp, TransactionId, WriteScope,
-    Written, request,
+    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, SessionId, Term, Timestamp, TransactionId,
+    WriteScope, Written, request,
 };
 
 use super::anchor::Anchor;
@@ -24,6 +24,8 @@ use crate::runtime::Watch;
 pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
     pub(crate) attempt: Attempt,
+    /// As its client gave it, if that differs.
+    pub(crate) given_session: Option<SessionId>,
     pub(crate) snapshot: Timestamp,
     pub(crate) epoch: Epoch,
     /// When its first claim was granted.
@@ -117,6 +119,7 @@ impl Transaction {
         Box::new(Self {
             id,
             attempt,
+            given_session: None,
             snapshot,
             epoch: worker.epochs().current(),
             claimed_in: worker.epochs().current(),

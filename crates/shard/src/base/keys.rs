@@ -39,6 +39,7 @@
 //!            q, prepare time                          how far its commit has got, if that takes several slices
 //!            q, prepare time, 0                       its pre-commit, while it is prepared
 //!            q, prepare time, 1                       the date of that, if changes are recorded and its time was ahead
+//!            q, prepare time, 9                       its session's ID as the client gave it, if changes are recorded
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -341,6 +342,10 @@ pub(crate) fn precommitted(prepare_time: Timestamp) -> Vec<u8> {
 
 pub(crate) fn precommit_date(prepare_time: Timestamp) -> Vec<u8> {
     [staged(prepare_time).as_slice(), &[1]].concat()
+}
+
+pub(crate) fn given_session(prepare_time: Timestamp) -> Vec<u8> {
+    [staged(prepare_time).as_slice(), &[9]].concat()
 }
 
 pub(crate) fn session(session: SessionId) -> Vec<u8> {

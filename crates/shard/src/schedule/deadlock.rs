@@ -54,7 +54,7 @@ impl Scheduler {
         };
         // A vote gives up on a write that it follows, if that is overdue, and a decision goes round an increment.
         let goes_on = match task.request {
-            Request::Commit(CommitRequest::Prepare(_)) => txns.is_stuck(env, key),
+            Request::Commit(CommitRequest::Prepare(_) | CommitRequest::PrepareAs(_)) => txns.is_stuck(env, key),
             Request::Commit(CommitRequest::Decide(request::Decide { attempt, .. }))
             | Request::Commit(CommitRequest::DecideWithout(request::DecideWithout { attempt, .. })) => {
                 task.progress.first_blocked.is_some_and(|since| txns.has_waited_long(env, attempt, since))

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bson::Uuid;
 use serde::Serialize;
 use waybill_document::{field, show, trusted};
-use waybill_protocol::{Attempt, CommitRequest, Instant, Request, Timestamp, TransactionId, Write, WriteScope};
+use waybill_protocol::{
+    Attempt, CommitRequest, Instant, Request, Timestamp, TransactionId, Write, WriteScope, request,
+};
 use waybill_storage::Store;
 
 use crate::base::keys::DocumentKey;
@@ -103,7 +105,9 @@ fn waiter(task: &Task, now: Instant) -> Party {
         Request::Write(Write { scope: WriteScope::Transaction { participation, .. }, .. }) => {
             ("transaction", Some(participation.id))
         }
-        Request::Commit(CommitRequest::Prepare(prepare)) => ("commit", Some(prepare.participation.id)),
+        Request::Commit(CommitRequest::Prepare(prepare) | CommitRequest::PrepareAs(request::PrepareAs(prepare, _))) => {
+            ("commit", Some(prepare.participation.id))
+        }
         _ => ("read", None),
     };
     Party::new(kind, id, task.arrived, now)

@@ -1,6 +1,6 @@
 //! Serving claims, votes and decisions, and the grounds on which this group refuses a prepare.
 
-use waybill_protocol::{AbortReason, CommitRequest, Prepare, Reply, Rule, Vote, request};
+use waybill_protocol::{AbortReason, CommitRequest, Prepare, Reply, Rule, SessionId, Vote, request};
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::Result;
@@ -37,8 +37,9 @@ pub(super) fn serve_commit(
             txns.check_guards_at(env, log, data, store, participation.attempt, *snapshot)?;
             (Reply::Done, Safety::Seen)
         }
-        CommitRequest::Prepare(prepare) => {
-            let vote = vote(env, log, data, ledger, txns, scheduler, migrations, store, prepare)?;
+        CommitRequest::Prepare(prepare) | CommitRequest::PrepareAs(request::PrepareAs(prepare, _)) => {
+            let given_session = if let CommitRequest::PrepareAs(it) = request { Some(it.1) } else { None };
+            let vote = vote(env, log, data, ledger, txns, scheduler, migrations, store, prepare, given_session)?;
             if matches!(vote, Vote::Refused { .. }) && prepare.groups.len() > 1 {
                 txns.note_veto(log, ledger, store, prepare.participation.id)?;
             }
@@ -120,6 +121,7 @@ fn vote(
     migrations: &mut Migrations,
     store: &dyn Store,
     prepare: &Prepare,
+    given_session: Option<SessionId>,
 ) -> Result<Vote> {
     let (id, attempt) = (prepare.participation.id, prepare.participation.attempt);
     match txns.vote_cast(env, log, ledger, waiters, migrations, store, id, Some(attempt))? {
@@ -146,7 +148,7 @@ fn vote(
         return Ok(txns.refuse(env, log, ledger, waiters, migrations, store, id, reason)?);
     }
 
-    txns.accept(env, log, data, ledger, migrations, store, prepare, rows, is_prepared)
+    txns.accept(env, log, data, ledger, migrations, store, prepare, given_session, rows, is_prepared)
 }
 
 fn grounds_to_refuse(

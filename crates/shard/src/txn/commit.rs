@@ -152,6 +152,7 @@ impl Transactions {
         let author = self.prepared.get(attempt).map(|prepared| Author {
             id: prepared.participant_list.id,
             attempt,
+            given_session: prepared.given_session,
             date: prepared.precommit_date,
         });
         while stopped_at.is_none()

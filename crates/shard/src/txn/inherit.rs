@@ -156,7 +156,10 @@ impl Transactions {
             PrecommitRecord::At(_) => view.record(&keys::precommit_date(prepared_at))?,
             PrecommitRecord::Absent | PrecommitRecord::Untimed => None,
         };
-        let prepared = PreparedTransaction { staged, precommit_record, precommit_date, pinned_keys, ..prepared };
+        let given_session =
+            if data.changes().is_recording() { view.record(&keys::given_session(prepared_at))? } else { None };
+        let prepared =
+            PreparedTransaction { staged, precommit_record, precommit_date, given_session, pinned_keys, ..prepared };
         self.list_holdings(env, data, prepared, prepare, holdings);
         Ok(())
     }

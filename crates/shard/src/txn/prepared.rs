@@ -22,7 +22,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use waybill_document::{Equalities, FieldDigest, trusted};
 use waybill_protocol::{
-    Attempt, CollectionId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Timestamp, TransactionId,
+    Attempt, CollectionId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, SessionId, Timestamp,
+    TransactionId,
 };
 use waybill_storage::{Mutation, Table};
 
@@ -62,6 +63,8 @@ pub(crate) struct PreparedTransaction {
     pub(crate) precommit_record: PrecommitRecord,
     /// See `date_precommit`.
     pub(crate) precommit_date: Option<Timestamp>,
+    /// As in `PrepareAs`, if changes are being recorded.
+    pub(crate) given_session: Option<SessionId>,
     /// As in `Prepare`.
     pub(crate) is_contended: bool,
     pub(crate) locks: Vec<LockKey>,
@@ -104,6 +107,7 @@ impl PreparedTransaction {
             staged: None,
             precommit_record: PrecommitRecord::Absent,
             precommit_date: None,
+            given_session: None,
             is_contended: false,
             locks: Vec::new(),
             receipt: None,
@@ -409,6 +413,9 @@ impl PreparedTransactions {
         }
         if std::mem::take(&mut prepared.precommit_record) != PrecommitRecord::Absent {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
+        }
+        if prepared.given_session.take().is_some() {
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::given_session(prepared.prepared_at) });
         }
         if prepared.precommit_date.take().is_some() {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::precommit_date(prepared.prepared_at) });

@@ -4,11 +4,12 @@
 //! first. Every vote is looked up before anything else is checked, and is sent only once it is majority-committed.
 
 use waybill_protocol::{
-    AbortReason, Attempt, ParticipantList, Prepare, Receipt, Rule, TransactionId, VersionGate, Vote,
+    AbortReason, Attempt, ParticipantList, Prepare, Receipt, Rule, SessionId, TransactionId, VersionGate, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{Result, disk_full};
+use crate::base::keys;
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
@@ -37,6 +38,7 @@ impl Transactions {
         observer: &mut impl Observer,
         store: &dyn Store,
         prepare: &Prepare,
+        given_session: Option<SessionId>,
         rows: usize,
         is_prepared: bool,
     ) -> Result<Vote> {
@@ -75,7 +77,7 @@ impl Transactions {
         if !is_prepared {
             let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
             edits.into_iter().for_each(|edit| {
-                data.record_change(env, log, &edit, time, Some(Author { id, attempt, date: None }));
+                data.record_change(env, log, &edit, time, Some(Author { id, given_session, attempt, date: None }));
                 commit::stage_committed(env, log, data, observer, edit, time, Secrecy::UntilCommitted)
             });
             self.end_committed(
@@ -98,9 +100,12 @@ impl Transactions {
             PreparedTransaction::new(participant_list.clone(), time, now, now + env.config().decision_overdue);
         let (shares, is_contended) = (writes.shares, prepare.contended);
         let pinned = [pinned(prepare), writes.undone].concat();
+        // A history that begins later begins after this commit.
+        let given_session = given_session.filter(|_| data.changes().is_recording());
+        given_session.iter().for_each(|given| log.append_record(&keys::given_session(time), given));
         self.hold_prepared(
             log,
-            PreparedTransaction { rows, shares, receipt, locks, is_contended, pinned_keys, ..prepared },
+            PreparedTransaction { rows, shares, receipt, locks, is_contended, pinned_keys, given_session, ..prepared },
             edits,
             pinned,
             logs_pinned_keys,

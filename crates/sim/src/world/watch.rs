@@ -85,9 +85,10 @@ impl World {
                 (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed).or(trimmed))
             }
             RouterMessage::Request { request: Request::Write(_), .. } => (Some(Stage::Write), None),
-            RouterMessage::Request { request: Request::Commit(CommitRequest::Prepare(_)), .. } => {
-                (Some(Stage::Prepare), None)
-            }
+            RouterMessage::Request {
+                request: Request::Commit(CommitRequest::Prepare(_) | CommitRequest::PrepareAs(_)),
+                ..
+            } => (Some(Stage::Prepare), None),
             RouterMessage::Request { request: Request::Commit(CommitRequest::Poll(_)), .. } => {
                 (Some(Stage::Poll), None)
             }

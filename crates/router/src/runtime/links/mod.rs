@@ -235,7 +235,7 @@ impl Links {
                 }
                 Request::Write(_) | Request::Cluster(ClusterRequest::WriteOff(_)) => Failure::Replaced,
                 // This is no outage, so the group is polled in its place.
-                Request::Commit(CommitRequest::Prepare(_)) => {
+                Request::Commit(CommitRequest::Prepare(_) | CommitRequest::PrepareAs(_)) => {
                     Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message).into()
                 }
                 _ => continue,

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use bson::RawDocumentBuf;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{ChangeKind, ChangeRecord, CollectionId, Document, EntryCopy, Position, Timestamp, encode};
+use waybill_protocol::{ChangeKind, ChangeRecord, CollectionId, Document, EntryCopy, Position, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
+use super::record::row_of;
 use super::{Author, catalog, put_row};
 use crate::base::halt::decode_row;
 use crate::base::keys::{self, DocumentKey};
@@ -84,7 +85,7 @@ impl Data {
             before: None,
             after: Some(&creation.outline),
         };
-        history.note_row(put_row(log, &position, encode(&record).into()));
+        history.note_row(put_row(log, &position, row_of(&record, author)));
         creation.recorded_at = Some(position);
         log.append_record(&keys::creation(id), creation);
     }

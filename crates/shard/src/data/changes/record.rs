@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use waybill_document::{field, trusted};
 use waybill_protocol::{
-    Attempt, ChangeKind, ChangeRecord, Collection, Document, IMAGES_OPTION, Position, Timestamp, TransactionId,
-    document_key, encode,
+    Attempt, ChangeKind, ChangeRecord, Collection, Document, IMAGES_OPTION, Position, SessionId, Timestamp,
+    TransactionId, document_key, encode,
 };
 
 use super::{catalog, description, put_row};
@@ -21,6 +21,7 @@ use crate::log::Log;
 #[derive(Clone, Copy)]
 pub(crate) struct Author {
     pub(crate) id: TransactionId,
+    pub(crate) given_session: Option<SessionId>,
     pub(crate) attempt: Attempt,
     /// For its rows, in place of the present one.
     pub(crate) date: Option<Timestamp>,
@@ -53,6 +54,10 @@ impl Departed {
 /// the answer from changing, since a handover and a sweep both wait for it.
 fn is_over_orphan(held: &CollectionState, edit: &FinishedEdit) -> bool {
     edit.before.body.as_ref().is_some_and(|body| !held.shows(body, Timestamp::MAX))
+}
+
+pub(super) fn row_of(record: &ChangeRecord, author: Option<Author>) -> Document {
+    author.and_then(|it| it.given_session).map_or_else(|| encode(record), |given| encode(&(record, given))).into()
 }
 
 fn has_images(definition: &Collection) -> bool {
@@ -133,7 +138,7 @@ impl Data {
             };
             let deletes = kind == ChangeKind::Delete;
             let position = Position::of_change(time, attempt, deletes, key.bytes(), env.group());
-            history.note_row(put_row(log, &position, encode(&record).into()));
+            history.note_row(put_row(log, &position, row_of(&record, author)));
             env.counters_mut().changes_recorded += 1;
         };
         if collection.is_system() {
