@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import bson
 import pytest
+from bson.raw_bson import RawBSONDocument
 from harness import Cluster, eventually, fails, shard
 from pymongo import MongoClient
 
@@ -205,6 +206,29 @@ def test_nor_a_twin_that_came_after_the_collection_was_sharded(db):
     db.a.delete_one({"_id": 2, "site": "oslo"})
     with db.a.watch(full_document="updateLookup", resume_after=opening) as stream:
         assert [event["fullDocument"] for event in take(stream, 2)] == [{"_id": 1, "site": "oslo", "paid": 2}, None]
+
+
+@pytest.mark.waybill_only
+def test_update_lookup_finds_a_document_whose_shard_key_is_undefined(db):
+    shard(db.a, {"site": 1}).insert_one(RawBSONDocument(bson.encode({"_id": 1, "site": None}).replace(b"\x0asite", b"\x06site")))
+    with db.a.watch(full_document="updateLookup") as stream:
+        db.a.update_one({"_id": 1}, {"$set": {"kg": 5}})
+        assert take(stream, 1)[0]["fullDocument"]["kg"] == 5
+
+
+@pytest.mark.waybill_only
+def test_a_stream_that_is_far_behind_and_drops_events_answers_on_time(db):
+    deletions = {"$match": {"operationType": "delete"}}
+    db.a.insert_many({"_id": key} for key in range(100))
+    with db.b.watch() as stream:
+        opening = stream.resume_token
+    db.a.update_many({}, {"$set": {"text": "x" * 50_000}})
+    db.a.delete_one({})
+    first = db.command("aggregate", "a", pipeline=[{"$changeStream": {"resumeAfter": opening}}, deletions], cursor={})["cursor"]
+    assert first["firstBatch"] == [] and first["postBatchResumeToken"]["_data"] > opening["_data"]
+    db.command("killCursors", "a", cursors=[first["id"]])
+    with db.a.watch([deletions], full_document="updateLookup", resume_after=first["postBatchResumeToken"]) as stream:
+        assert kinds(take(stream, 1)) == ["delete"]
 
 
 def test_images_are_kept_only_while_the_option_is_on(db):

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bson::{RawDocument, RawDocumentBuf, cstr};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use futures::{StreamExt, stream};
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{CollectionId, Document, Position, Query, Timestamp, Yield, document_key};
@@ -26,15 +26,25 @@ impl LookedUp {
         self.0.values().flatten().map(Document::len).sum()
     }
 
+    pub(super) fn has(&self, event: &Position) -> bool {
+        self.0.contains_key(event)
+    }
+
     pub(super) fn take(&mut self, event: &Position) -> Option<Document> {
         self.0.remove(event).flatten()
     }
 
     /// For the first of these events, and perhaps others. Gives the size of the first's.
-    pub(super) async fn fetch(&mut self, operation: &Operation, events: &VecDeque<Arc<Event>>) -> Result<usize, Cause> {
+    pub(super) async fn fetch(
+        &mut self,
+        operation: &Operation,
+        events: &VecDeque<Arc<Event>>,
+        is_dropped: impl Fn(&Event) -> bool,
+    ) -> Result<usize, Cause> {
         let Some(first) = events.front().filter(|event| event.updated().is_some()) else { return Ok(0) };
         if !self.0.contains_key(&first.position) {
-            let updates = events.iter().take(AHEAD_EVENTS_MAX).filter_map(|event| Some((event, event.updated()?)));
+            let later = events.iter().take(AHEAD_EVENTS_MAX).skip(1).filter(|event| !is_dropped(event));
+            let updates = std::iter::once(first).chain(later).filter_map(|event| Some((event, event.updated()?)));
             let reads = updates.map(|(event, (collection, key))| async move {
                 let read = Box::pin(look_up(operation, event, collection, trusted(key)));
                 (&event.position, operation.worker.share_lookup(&event.position, read).await)
@@ -90,7 +100,11 @@ async fn find(
     if time.is_some() {
         operation.scope = Scope::Snapshot(time);
     }
-    let equal = key.iter().flatten().map(|(path, value)| (path, RawDocumentBuf::from_iter([(cstr!("$eq"), value)])));
+    let equal = key.iter().flatten().map(|(path, value)| match value {
+        // No filter may compare with it.
+        RawBsonRef::Undefined => (path, rawdoc! { "$type": "undefined" }),
+        value => (path, RawDocumentBuf::from_iter([(cstr!("$eq"), value)])),
+    });
     let query = Query { filter: shared(equal.collect()), sort: None, hint: None };
     let lacks =
         |shard_key: &Document| trusted(shard_key).iter().flatten().any(|it| field(key, it.0.as_str()).is_none());

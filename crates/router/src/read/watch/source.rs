@@ -33,7 +33,7 @@ pub(super) struct EventSource {
     turn: Option<Turn>,
     memory: Option<Reservation>,
     round_time: Duration,
-    /// Whether it has read the groups for the present batch.
+    /// Whether it has read the groups, or taken events, for the present batch. That then ends on time, even if a pipeline drops them all.
     has_read: bool,
 }
 
@@ -92,18 +92,19 @@ impl EventSource {
             self.rewind(None);
         }
         let (worker, before) = (&operation.worker, self.next.clone());
+        if self.has_read && worker.now().instant >= until {
+            return Ok(false);
+        }
         if let Some(taken) = worker.take_from_tail(&self.watched, &self.next, self.uses_plain) {
             self.events.extend(taken.events.into_iter().filter(|event| event.position >= self.first));
             (self.next, self.merge, self.ticket, self.memory) = (taken.next, None, None, None);
+            self.has_read |= !self.events.is_empty();
             let Some(count) = taken.ends_at.filter(|_| self.next == before) else { return Ok(true) };
             let may_wait = worker.now().instant < until;
             if may_wait {
                 worker.await_tail(&self.watched, count, until).await;
             }
             return Ok(may_wait);
-        }
-        if self.has_read && worker.now().instant >= until {
-            return Ok(false);
         }
         let bytes = self.bytes();
         self.memory.as_mut().map_or(Ok(()), |memory| memory.resize(bytes))?;

@@ -15,7 +15,7 @@ use waybill_protocol::{Document, Instant, Position, TransactionId};
 use super::lookup::LookedUp;
 use super::output::Output;
 use super::source::{Bookmark, EventSource};
-use crate::changes::{FullDocument, Part, Presentation, ResumeToken, Watched};
+use crate::changes::{Event, FullDocument, Part, Presentation, ResumeToken, Watched};
 use crate::error::{Cause, is_transient};
 use crate::operation::{Loan, Operation};
 use crate::read::results::loan_for;
@@ -193,7 +193,23 @@ impl ChangeStream {
         }
         let mut bytes = next.bytes().max(next.plain_bytes_max());
         if self.presentation.full_document == FullDocument::UpdateLookup {
-            match Box::pin(self.looked_up.fetch(operation, &self.source.events)).await {
+            let is_dropped = |event: &Event| {
+                let render = || {
+                    event.render(
+                        &ResumeToken::after(self.token.cluster, &event.position),
+                        self.presentation.lenient(),
+                        None,
+                    )
+                };
+                self.output.filter().is_some()
+                    && event.updated().is_some()
+                    && matches!(render(), Ok(Some(bare)) if self.output.drops_with_any_images(&bare))
+            };
+            if !self.looked_up.has(&next.position) && is_dropped(next) {
+                self.source.events.pop_front();
+                return Ok(true);
+            }
+            match Box::pin(self.looked_up.fetch(operation, &self.source.events, is_dropped)).await {
                 Err(cause) if is_transient(cause.code) => return Ok(false),
                 fetched => bytes += fetched?,
             }
