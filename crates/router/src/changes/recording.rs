@@ -4,6 +4,8 @@
 //! catalog's is asked. So one of the two routers turns that group on before it takes a write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::time::Duration;
 
 use bson::rawdoc;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -28,11 +30,23 @@ impl Changes {
         self.record_in_all_but(|_| false).await
     }
 
-    /// Names a consumer, and does without any group that has been lost too. Gives the time from which the others have every change.
-    pub(crate) async fn hold_changes_after_loss(&self, consumer: &str) -> Result<Timestamp, Cause> {
+    /// It turns on only the catalog's group, from which a successor will take its cue.
+    pub(crate) async fn add_consumer_after_loss(&self, consumer: &str) -> Result<(), Cause> {
         let now = self.tick();
-        self.store_change_settings(|settings| _ = settings.consumers.entry(consumer.to_owned()).or_insert(now)).await?;
-        Ok(self.record_in_all_but(|group| self.is_usurped(group)).await?.complete_from)
+        let add = |settings: &mut ChangeSettings| _ = settings.consumers.entry(consumer.to_owned()).or_insert(now);
+        self.record_in(GroupId::CATALOG, self.store_change_settings(add).await?.retention()).await.map(drop)
+    }
+
+    /// It does without any that has been lost, and has no successor yet. Gives the time from which the others have every change,
+    /// unless that takes longer than `wait`. They then begin later.
+    pub(crate) async fn record_in_groups_left(&self, wait: Duration) -> Option<Timestamp> {
+        let record = async |worker: Self| worker.record_in_all_but(|group| worker.is_usurped(group)).await;
+        let history = self.until(self.now().instant + wait, pin!(record(self.clone()))).await.and_then(Result::ok);
+        if history.is_none() {
+            let worker = self.clone();
+            self.spawn(async move { _ = record(worker).await });
+        }
+        history.map(|it| it.complete_from)
     }
 
     async fn record_in_all_but(&self, is_excused: impl Fn(GroupId) -> bool) -> Result<ChangeHistory, Cause> {
@@ -77,13 +91,13 @@ impl Changes {
         Ok(histories.into_iter().reduce(|all, own| Some(all?.and(own?))).flatten())
     }
 
-    /// For a group that is listed as joining.
-    pub(crate) async fn pass_on_recording(&self, group: GroupId) -> Result<(), Cause> {
-        if self.is_recording().await? {
-            let retention = self.load_change_settings().await?.retention();
-            self.record_in(group, retention).await?;
+    /// For a group that is listed as joining. Gives the time from which it has every change, if the cluster is recording.
+    pub(crate) async fn pass_on_recording(&self, group: GroupId) -> Result<Option<Timestamp>, Cause> {
+        if !self.is_recording().await? {
+            return Ok(None);
         }
-        Ok(())
+        let retention = self.load_change_settings().await?.retention();
+        Ok(Some(self.record_in(group, retention).await?.complete_from))
     }
 
     /// For a group that was vouched for, whose history has ended. The catalog's may have, too.

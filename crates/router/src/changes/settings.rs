@@ -105,7 +105,7 @@ impl Changes {
         Ok(())
     }
 
-    pub(super) async fn store_change_settings(
+    pub(crate) async fn store_change_settings(
         &self,
         alter: impl Fn(&mut ChangeSettings),
     ) -> Result<ChangeSettings, Cause> {

@@ -132,7 +132,9 @@ impl Ddl {
         self.pass_on_version(id).await?;
         self.write_off(id, true).await?;
         self.record_inherited_ranges(&entry).await?;
-        self.pass_on_recording(id).await?;
+        if let Some(from) = self.pass_on_recording(id).await? {
+            self.note_deletions_kept(&entry, from).await?;
+        }
         self.count_key_zones(&entry).await?;
         self.pass_on_fences(id).await?;
         self.pass_on_erasures(id).await?;
@@ -250,6 +252,7 @@ impl Ddl {
         if group_incarnation != entry.group_incarnation {
             self.mark_successor(entry.id).await?;
             self.write_off_votes_of(entry).await?;
+            self.keep_deletions(entry.id).await?;
             self.settle_choices_of(entry).await?;
             self.write_off(entry.id, false).await?;
             self.record_lost_ranges(entry).await?;

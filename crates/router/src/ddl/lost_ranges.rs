@@ -6,11 +6,10 @@
 //! The layouts are read twice. Before the successor is listed, it cannot have given a range away. While it is joining, it
 //! has been given none, but each handover to its predecessor has been settled.
 //!
-//! Nor may a restore bring back what has been deleted since. So from the loss's acceptance until that restore, every group
-//! keeps its changes for the consumer `lost-GROUP`.
+//! Nor may a restore bring back what has been deleted since. So until that restore, every group keeps its changes for the consumer
+//! `lost-GROUP`. No router sends the successor a write until it has begun. The others have by the time that it has joined.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::time::Duration;
 
 use bson::oid::ObjectId;
@@ -29,6 +28,8 @@ const PREFIX: &str = LostRanges::RECORD_PREFIX;
 const KEPT: &str = "deletionsKept";
 /// A history begins only once earlier transactions are settled, which may need another group's loss to be accepted first.
 const RECORDING_WAIT: Duration = Duration::from_secs(10);
+/// Enough for a group that has none in doubt. The successor's service does not wait for the rest.
+const EARLY_RECORDING_WAIT: Duration = Duration::from_millis(250);
 
 /// One loss of one group, as it touched one collection.
 #[derive(Debug)]
@@ -86,11 +87,6 @@ impl Operation {
         })
     }
 
-    /// Follows the acceptance of the group's loss, and may be repeated. The successor serves meanwhile.
-    pub async fn keep_deletions(&mut self, group: &str) -> Result<()> {
-        perform!(self, async { Ddl::of(&self.worker).keep_deletions(GroupEntry::id_of(group)?).await })
-    }
-
     /// For a group whose every loss has been made good.
     pub async fn release_deletions(&mut self, group: &str) -> Result<()> {
         self.configure_change_streams(|settings| _ = settings.consumers.remove(&consumer_for(group))).await
@@ -121,6 +117,13 @@ impl Ddl {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await
     }
 
+    /// Comes before the group's successor is listed.
+    pub(super) async fn keep_deletions(&self, lost: GroupId) -> Result<(), Cause> {
+        self.add_consumer_after_loss(&consumer_for(&GroupEntry::name_of(lost))).await?;
+        self.record_in_groups_left(EARLY_RECORDING_WAIT).await;
+        Ok(())
+    }
+
     /// For a joining group's entry, once the moves of any predecessor have ended.
     pub(super) async fn record_inherited_ranges(&self, joining: &GroupEntry) -> Result<(), Cause> {
         if joining.losses == 0 {
@@ -129,32 +132,27 @@ impl Ddl {
         self.record_ranges(joining, joining.losses, |ranges| rawdoc! { "after": ranges }).await
     }
 
-    async fn keep_deletions(&self, group: GroupId) -> Result<(), Cause> {
-        let losses = self.load_groups().await?.iter().find(|it| it.id == group).map_or(0, |it| it.losses);
-        let (name, loss) = (GroupEntry::name_of(group), i64::from(losses));
-        if loss == 0 || self.deletions_kept_from().await?.contains_key(&(group, loss)) {
+    /// For a joining group's entry, once its ranges are on record. Its history began at `from`.
+    pub(super) async fn note_deletions_kept(&self, joining: &GroupEntry, from: Timestamp) -> Result<(), Cause> {
+        let (name, loss) = (GroupEntry::name_of(joining.id), i64::from(joining.losses));
+        let consumer = consumer_for(&name);
+        if loss == 0 || !self.load_change_settings().await?.consumers.contains_key(&consumer) {
             return Ok(());
         }
-        let (records, mut from) = (rawdoc! { "_id": ids_of_records(&name), "loss": loss }, Timestamp::ZERO);
-        if !self.read_catalog_page(Counters, records, 1).await?.is_empty() {
-            let consumer = consumer_for(&name);
-            let held = self.time_limit(Some(RECORDING_WAIT)).apply(pin!(self.hold_changes_after_loss(&consumer))).await;
-            match held {
-                Ok(complete_from) => from = complete_from,
-                // A restore finds that some history began after the note's time, and says so.
-                Err(_) => {
-                    let worker = self.clone();
-                    self.spawn(async move { _ = worker.hold_changes_after_loss(&consumer).await });
-                }
-            }
-        }
+        // If some history begins later still, a restore finds that, and says so.
+        let from = from.max(self.record_in_groups_left(RECORDING_WAIT).await.unwrap_or_default());
         let note = rawdoc! {
             "_id": format!("{KEPT}.{name}.{loss}"),
-            "group": i64::from(group.0),
+            "group": i64::from(joining.id.0),
             "loss": loss,
-            "from": from.max(self.tick()).0.cast_signed(),
+            "from": from.0.cast_signed(),
         };
-        self.insert_in_catalog(Counters, note).await.map(drop)
+        self.insert_in_catalog(Counters, note).await?;
+        if self.read_catalog_page(Counters, rawdoc! { "_id": ids_of_records(&name) }, 1).await?.is_empty() {
+            self.store_change_settings(|settings| _ = settings.consumers.remove(&consumer)).await?;
+            self.record_in_groups_left(EARLY_RECORDING_WAIT).await;
+        }
+        Ok(())
     }
 
     /// By each group, and the number of its loss.

@@ -242,9 +242,12 @@ impl Operation {
             if group_incarnations.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
                 return Ok(false);
             }
-            if let Some(id) = self.retryable_id().filter(|_| is_write && group_incarnations.is_joining_successor(group))
-            {
-                worker.check_fence(id).await?;
+            if is_write && group_incarnations.is_joining_successor(group) {
+                // Or the restore of its ranges might undo a deletion.
+                worker.pass_on_recording(group).await?;
+                if let Some(id) = self.retryable_id() {
+                    worker.check_fence(id).await?;
+                }
             }
             // It was planned before this router had heard of the loss.
             if is_write && self.loss_watermark().await?.is_some() {

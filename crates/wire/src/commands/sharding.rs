@@ -33,7 +33,6 @@ pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) ->
     let members = members.split(',').map(str::to_owned).collect();
     if accepts_loss {
         operation.add_group_again(name, members).await?;
-        Box::pin(operation.keep_deletions(name)).await?;
     } else {
         operation.add_group(name, members).await?;
     }
