@@ -184,11 +184,18 @@ impl Client {
         outcome
     }
 
+    /// Nothing if the server has no such command.
+    pub(crate) fn run_if_known(&mut self, database: &str, command: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        match self.run(database, command) {
+            Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => Ok(None),
+            reply => reply.map(Some),
+        }
+    }
+
     fn take_permit(&mut self, database: &str, request: &RawDocument) -> Result<()> {
-        self.permit = match self.run(database, request) {
-            Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => None,
-            reply => {
-                let reply = reply?;
+        self.permit = match self.run_if_known(database, request)? {
+            None => None,
+            Some(reply) => {
                 let losses = reply.get_i64("losses").ok();
                 let has_lost = self.losses.zip(losses).is_some_and(|(before, now)| before != now);
                 ensure!(!self.stops_at_losses || !has_lost, "a group was lost meanwhile, with what it had been given");

@@ -15,8 +15,12 @@ impl Problems {
         eprintln!("{place}: {problem:#}");
     }
 
+    pub(crate) fn count(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
     pub(crate) fn verdict(&self) -> Result<()> {
-        let count = self.0.load(Relaxed);
+        let count = self.count();
         ensure!(count == 0, "{count} {} left out; see above", if count == 1 { "item was" } else { "items were" });
         Ok(())
     }

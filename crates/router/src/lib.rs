@@ -45,7 +45,7 @@ pub use ddl::{
 pub use error::{Advice, Error, Result};
 pub use operation::{Context, Cost, CostMeter, Mode, Operation, Operations, ReplyMemory};
 pub use read::{Batch, Batching, Explained, Find, Listing, NO_COLLECTION, Purpose, Reads, StreamStart};
-pub use replays::{Inquiry, Replays, format_20_namings, format_20_session};
+pub use replays::{Erasure, Inquiry, Replays, format_20_namings, format_20_session};
 pub use reshape::{Balancer, BalancerStatus, MoveProgress, Removal, RemovalState, Share};
 pub use router::Router;
 pub use routing::{Owner, Permit, Routing, Signature};

@@ -3,7 +3,7 @@
 //! The staging database's collection `progress` says what has been loaded. It only saves work: a document that is sent twice is
 //! refused as a duplicate, and no part is believed until its digest is right. Each `_id` begins with the run:
 //!
-//! - `RUN`: the parts have been created, for this `plan`. Later, the `losses` when they were found whole, and how far the `renames` are.
+//! - `RUN`: the parts have been created, for this `plan`. Later, the `losses` when they were found whole, and that it is `opening` them.
 //! - `RUN.PART.SUM`: so many `documents` of the file with this sum are in that part.
 //! - `RUN.K/N`: that machine has finished, and what it loaded has these `digests`.
 
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
+use bson::{RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
 use waybill_catalog::STAGING_PROGRESS;
 use waybill_client::Deployment;
 use waybill_document::{Code, Digest};
@@ -19,7 +19,6 @@ use waybill_document::{Code, Digest};
 use super::checksums::Sums;
 use super::losses::Losses;
 use super::manifest::DataFile;
-use super::opening::Renames;
 use super::share::Share;
 use super::verify::read_file;
 use crate::client::{Batch, Client, InsertMode, documents};
@@ -87,13 +86,13 @@ impl LoadProgress {
         self.notes.get("").map_or_else(|| Ok(Losses::default()), |note| Losses::read(note))
     }
 
-    pub(super) fn note_renames(&self, client: &mut Client, renames: Renames) -> Result<()> {
-        self.amend(client, rawdoc! {"$max": {"renames": renames as i32}})
+    pub(super) fn note_opening(&self, client: &mut Client, backup_time: Timestamp) -> Result<()> {
+        self.amend(client, rawdoc! {"$set": {"opening": backup_time}})
     }
 
-    pub(super) fn renames(&self) -> Option<Renames> {
-        let noted = self.notes.get("")?.get_i32("renames").ok()?;
-        [Renames::Begun, Renames::Ended].into_iter().find(|&it| it as i32 == noted)
+    /// The backup's time, if the run may have begun to give its parts their real names.
+    pub(super) fn opening_as_of(&self) -> Option<Timestamp> {
+        self.notes.get("")?.get_timestamp("opening").ok()
     }
 
     pub(super) fn finish(&self, client: &mut Client, own: Share, digests: &Digests) -> Result<()> {

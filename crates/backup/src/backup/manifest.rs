@@ -173,6 +173,10 @@ impl Manifest {
         Ok(serde_json::to_vec(&(self.time, Vec::from_iter(outlines)))?)
     }
 
+    pub(super) fn timestamp(&self) -> Timestamp {
+        Timestamp { time: self.time.0, increment: self.time.1 }
+    }
+
     pub(super) fn is_of_first_release(&self) -> bool {
         self.format == 1
     }

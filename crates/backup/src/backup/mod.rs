@@ -9,7 +9,6 @@
 
 mod archive;
 mod checksums;
-mod comparison;
 mod file_writer;
 mod loading;
 mod losses;
@@ -17,7 +16,6 @@ mod lost_group;
 mod manifest;
 mod misfits;
 mod omissions;
-mod opening;
 mod outcomes;
 mod rehearsal;
 mod restore;

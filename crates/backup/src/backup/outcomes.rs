@@ -4,13 +4,14 @@ use std::path::Path;
 
 use anyhow::Result;
 use bson::spec::BinarySubtype;
-use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
+use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use waybill_document::Code;
 
 use super::checksums::Sums;
 use super::manifest::{DataFile, MANIFEST, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client};
+use crate::client::{ADMIN, Batch, Client, code_of};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
@@ -18,135 +19,155 @@ const WRITTEN: &str = "written";
 /// The `_id` of the marker which says that a backup's outcomes are incomplete.
 const INCOMPLETE: &str = "unknown";
 
+/// One backup's.
+#[derive(Clone, Copy)]
+pub(super) struct Outcomes<'a> {
+    pub(super) directory: &'a Path,
+    pub(super) sums: &'a Sums,
+    pub(super) manifest: &'a Manifest,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Sent {
     All,
     AllInDoubt,
+    /// A cluster's own account allows for its losses in every other way.
     Certain,
+    /// Those that are certain, but only so that they are not marked.
+    Spared,
 }
 
-/// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
-/// they are restored as possible, and not as certain.
-pub(super) fn restore_outcomes(
-    client: &mut Client,
-    directory: &Path,
-    sums: &Sums,
-    manifest: &Manifest,
-    is_partial: bool,
-) -> Result<()> {
-    let Some(file) = &manifest.outcomes else {
-        eprintln!(
-            "warning: this backup has no outcomes of transactions, so transactionStatus will refuse to call one aborted \
-             that may be in it, until you run forgetUnknownOutcomes"
-        );
-        let time = bson::Timestamp { time: manifest.time.0, increment: manifest.time.1 };
-        return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": time});
-    };
-    let are_in_doubt = is_partial && !is_of_this_cluster(client, manifest)?;
-    send_outcomes(client, directory, sums, manifest, file, if are_in_doubt { Sent::AllInDoubt } else { Sent::All })
-}
-
-/// Makes the outcome unknown of the transactions that committed between the backup and the loss of a group, since those that wrote
-/// to it are now partial. The cluster's own account allows for the loss in every other way, so it is given only what is certain.
-pub(super) fn mark_partial_outcomes(
-    client: &mut Client,
-    directory: &Path,
-    sums: &Sums,
-    manifest: &Manifest,
-) -> Result<()> {
-    if let Some(file) = &manifest.outcomes
-        && is_of_this_cluster(client, manifest)?
-    {
-        send_outcomes(client, directory, sums, manifest, file, Sent::Certain)?;
+impl Outcomes<'_> {
+    /// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
+    /// they are restored as possible, and not as certain.
+    pub(super) fn restore(self, client: &mut Client, is_partial: bool) -> Result<()> {
+        if self.manifest.outcomes.is_none() {
+            eprintln!(
+                "warning: this backup has no outcomes of transactions, so transactionStatus will refuse to call one aborted \
+                 that may be in it, until you run forgetUnknownOutcomes"
+            );
+            let time = self.manifest.timestamp();
+            return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": time});
+        }
+        let are_in_doubt = is_partial && !self.are_of_this_cluster(client)?;
+        self.send(client, if are_in_doubt { Sent::AllInDoubt } else { Sent::All })
     }
-    mark(client, &rawdoc! {"markErasedOutcomes": name_of(sums, manifest), "beforeLoss": true})
-}
 
-fn send_outcomes(
-    client: &mut Client,
-    directory: &Path,
-    sums: &Sums,
-    manifest: &Manifest,
-    file: &DataFile,
-    sent: Sent,
-) -> Result<()> {
-    let send = |client: &mut Client, batch: Batch| {
-        client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
-    };
-    let (name, mut batch) = (name_of(sums, manifest), Batch::default());
-    let mut to_complete = count_with_kinds(directory, sums, file)?;
-    read_file(directory, sums, file, |document| {
-        let mut outcome = Document::try_from(document)?;
-        if to_complete > 0 {
-            to_complete -= 1;
-            for block in outcome.get_array_mut("blocks")?.iter_mut().filter_map(Bson::as_document_mut) {
-                block
-                    .entry(WRITTEN.to_owned())
-                    .or_insert_with(|| Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into());
+    /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not in the backup.
+    pub(super) fn mark_erased(self, client: &mut Client) -> Result<()> {
+        page_through(client, &rawdoc! {"markErasedOutcomes": self.name()})
+    }
+
+    /// Once all of the backup is in place, its commits are whole again, whatever restores since its time had made of them.
+    pub(super) fn unmark_all(self, client: &mut Client) -> Result<()> {
+        if !self.are_of_this_cluster(client)? {
+            return Ok(());
+        }
+        match page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name(), "since": self.manifest.timestamp()}) {
+            // A router of format 30 makes no mark that could be taken back.
+            Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
+    pub(super) fn bar_repeats(self, client: &mut Client) -> Result<()> {
+        let has_blocks = |outcome: RawDocumentBuf| Ok(outcome.get("blocks")?.is_some().then_some(outcome));
+        self.send_each(client, &rawdoc! {"lost": true}, has_blocks)
+    }
+
+    /// Makes the outcome unknown of the transactions from before a loss that putting its documents back leaves in part: those
+    /// that the backup lacks, or all if `leaves_some` of the documents. `lost_at` is the first loss since the backup.
+    pub(super) fn mark_partial(self, client: &mut Client, lost_at: Timestamp, leaves_some: bool) -> Result<()> {
+        if !leaves_some && self.are_of_this_cluster(client)? {
+            self.send(client, Sent::Spared)?;
+        }
+        page_through(client, &rawdoc! {"markErasedOutcomes": self.name(), "lostAt": lost_at, "inPart": leaves_some})
+    }
+
+    /// Once every document of the backup that has been lost is back.
+    pub(super) fn confirm_repaired(self, client: &mut Client) -> Result<()> {
+        if !self.are_of_this_cluster(client)? {
+            return Ok(());
+        }
+        self.send(client, Sent::Certain)?;
+        page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name()})
+    }
+
+    fn send(self, client: &mut Client, sent: Sent) -> Result<()> {
+        let Some(file) = &self.manifest.outcomes else { return Ok(()) };
+        let (name, are_own) = (self.name(), self.are_of_this_cluster(client)?);
+        let mut to_complete = count_with_kinds(self.directory, self.sums, file)?;
+        self.send_each(client, &rawdoc! {}, |document| {
+            let mut outcome = Document::try_from(document)?;
+            if to_complete > 0 {
+                to_complete -= 1;
+                for block in outcome.get_array_mut("blocks")?.iter_mut().filter_map(Bson::as_document_mut) {
+                    block
+                        .entry(WRITTEN.to_owned())
+                        .or_insert_with(|| Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into());
+                }
             }
-        }
-        // The cluster that had the loss knows which outcomes that has put in doubt.
-        if outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) && is_of_this_cluster(client, manifest)? {
-            return Ok(());
-        }
-        outcome.insert("backup", &name);
-        let is_certain = outcome.get_bool("certain").unwrap_or(false);
-        if sent == Sent::Certain && !is_certain {
-            return Ok(());
-        }
-        if sent == Sent::AllInDoubt && is_certain {
-            // Under an `_id` of its own, lest it replace what a whole restore has made certain.
-            outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
-            outcome.insert("certain", false);
-        }
-        let document = RawDocumentBuf::try_from(&outcome)?;
-        if !batch.has_room_for(&document) {
-            send(client, std::mem::take(&mut batch))?;
-        }
-        batch.push(document);
-        Ok(())
-    })?;
-    send(client, batch)
-}
+            let is_certain = outcome.get_bool("certain").unwrap_or(false);
+            // The cluster that had the loss knows which outcomes that has put in doubt.
+            if are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE)
+                || matches!(sent, Sent::Certain | Sent::Spared) && !is_certain
+            {
+                return Ok(None);
+            }
+            outcome.insert("backup", &name);
+            if matches!(sent, Sent::AllInDoubt | Sent::Spared) && is_certain {
+                // Under an `_id` of its own, lest it replace what a whole restore has made certain.
+                outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
+                outcome.insert("certain", false);
+                outcome.insert("spared", sent == Sent::Spared);
+            }
+            Ok(Some(RawDocumentBuf::try_from(&outcome)?))
+        })
+    }
 
-/// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
-pub(super) fn bar_repeats(client: &mut Client, directory: &Path, sums: &Sums, manifest: &Manifest) -> Result<()> {
-    let Some(file) = &manifest.outcomes else { return Ok(()) };
-    let mut send = |batch: Batch| {
-        let outcomes = batch.documents.iter().collect::<RawArrayBuf>();
-        client.run(ADMIN, &rawdoc! {"restoreOutcomes": outcomes, "lost": true}).map(drop)
-    };
-    let mut batch = Batch::default();
-    read_file(directory, sums, file, |outcome| {
-        if outcome.get("blocks")?.is_some() {
+    fn send_each(
+        self,
+        client: &mut Client,
+        options: &RawDocument,
+        mut restate: impl FnMut(RawDocumentBuf) -> Result<Option<RawDocumentBuf>>,
+    ) -> Result<()> {
+        let Some(file) = &self.manifest.outcomes else { return Ok(()) };
+        let mut send = |batch: Batch| {
+            let mut command = rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()};
+            options.iter().flatten().for_each(|(name, value)| command.append(name, value));
+            client.run(ADMIN, &command).map(drop)
+        };
+        let mut batch = Batch::default();
+        read_file(self.directory, self.sums, file, |outcome| {
+            let Some(outcome) = restate(outcome)? else { return Ok(()) };
             if !batch.has_room_for(&outcome) {
                 send(std::mem::take(&mut batch))?;
             }
             batch.push(outcome);
-        }
-        Ok(())
-    })?;
-    send(batch)
+            Ok(())
+        })?;
+        send(batch)
+    }
+
+    fn are_of_this_cluster(self, client: &mut Client) -> Result<bool> {
+        let cluster = cluster_id(client)?;
+        Ok(self.manifest.collections.iter().filter_map(|it| it.identity.as_ref()).any(|it| it.starts_with(&cluster)))
+    }
+
+    /// As errors will give it.
+    fn name(self) -> String {
+        format!("backup {} of {}", &self.sums.0[MANIFEST][..16], self.manifest.date())
+    }
 }
 
-/// Makes the outcome unknown of whatever has committed in the cluster and is not in the backup. A restore that replaces data
-/// calls it after `restore_outcomes`: before it replaces any, in case it is interrupted, and again for what commits meanwhile.
-pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &Manifest) -> Result<()> {
-    mark(client, &rawdoc! {"markErasedOutcomes": name_of(sums, manifest)})
-}
-
-fn mark(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
+fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
     let mut command = first.clone();
     while let Some(resume) = client.run(ADMIN, &command)?.get("resume")? {
         command = first.clone();
         command.append(cstr!("resume"), resume);
     }
     Ok(())
-}
-
-fn is_of_this_cluster(client: &mut Client, manifest: &Manifest) -> Result<bool> {
-    let cluster = cluster_id(client)?;
-    Ok(manifest.collections.iter().filter_map(|it| it.identity.as_ref()).any(|identity| identity.starts_with(&cluster)))
 }
 
 /// How many of the first outcomes mean "no retryable writes" if they lack `written`. One release left that field out when it was
@@ -164,9 +185,4 @@ fn count_with_kinds(directory: &Path, sums: &Sums, file: &DataFile) -> Result<u6
         Ok(())
     })?;
     Ok(if has_writes { count } else { 0 })
-}
-
-/// As errors will give it.
-fn name_of(sums: &Sums, manifest: &Manifest) -> String {
-    format!("backup {} of {}", &sums.0[MANIFEST][..16], manifest.date())
 }

@@ -18,7 +18,7 @@ use bson::raw::CStr;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
-use waybill_catalog::{CollectionEntry, Route, database_of};
+use waybill_catalog::{CollectionEntry, Route, STAGING_DATABASE, database_of};
 use waybill_document::{Code, IndexSpec};
 use waybill_protocol::{
     Change, CollectionId, Document, Expiry, GroupId, Instant, Query, Rule, Statement, StatementResult, Target,
@@ -93,7 +93,9 @@ impl Admin {
     /// within their database, since each pass holds the definition.
     pub(super) async fn start_expiry(&self) -> Result<(), Cause> {
         let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
-        let entries = self.read_entries(None, with_lifetime).await?;
+        let mut entries = self.read_entries(None, with_lifetime).await?;
+        // A restore's part has its lifetimes before its real name, and must stay as the backup has it until then.
+        entries.retain(|entry| database_of(&entry.namespace) != STAGING_DATABASE);
         if entries.is_empty() {
             return Ok(());
         }

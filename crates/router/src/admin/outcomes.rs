@@ -1,6 +1,6 @@
 //! Listing transactions' outcomes for a backup, and restoring them; see `replays::outcomes` for the documents.
 
-use bson::{RawArrayBuf, rawdoc};
+use bson::{RawArrayBuf, cstr, rawdoc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ use super::snapshot::SnapshotPage;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::replays::{
-    Erasure, INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in, named,
-    session_prefix, user_prefix,
+    Erasure, INHERITED_PER_PAGE, OUTCOMES, Replays, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document,
+    blocks_in, named, session_prefix, user_prefix,
 };
 
 /// Where a listing goes on.
@@ -156,16 +156,12 @@ impl Operation {
 impl Operation {
     /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
     /// name in their field `backup`. Returns where to go on. It may be repeated.
-    pub async fn mark_erased_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
-        self.mark_outcomes(backup, Erasure::All, resume).await
-    }
-
-    /// The same, for the restore of a lost group: it marks only transactions, and none that began after the loss.
-    pub async fn mark_partial_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
-        self.mark_outcomes(backup, Erasure::TransactionsBeforeLoss, resume).await
-    }
-
-    async fn mark_outcomes(&mut self, backup: &str, erasure: Erasure, resume: Option<Bytes>) -> Result<Option<Bytes>> {
+    pub async fn mark_erased_outcomes(
+        &mut self,
+        backup: &str,
+        erasure: Erasure,
+        resume: Option<Bytes>,
+    ) -> Result<Option<Bytes>> {
         self.read_only = false;
         perform!(self, async {
             let worker = &self.worker;
@@ -176,7 +172,10 @@ impl Operation {
                 }
                 Place::Lost(_) => return Err(Place::refusal()),
                 Place::Inherited(after) => {
-                    let filter = rawdoc! { "_id": { "$gt": after }, "certain": true, "backup": { "$ne": backup } };
+                    let mut filter = rawdoc! { "_id": { "$gt": after }, "certain": true };
+                    if !matches!(erasure, Erasure::AllBeforeLoss(_)) {
+                        filter.append(cstr!("backup"), rawdoc! { "$ne": backup });
+                    }
                     let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
                     let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);
                     (page, last.map(Place::Inherited))
@@ -190,6 +189,27 @@ impl Operation {
                 Admin::of(worker).announce_erasure().await?;
             }
             Ok(next.map(|place| encode(&place).into()))
+        })
+    }
+
+    /// Takes one page of marks back from the commits of `backup`, which are whole again. Returns where to go on.
+    pub async fn unmark_erased_outcomes(
+        &mut self,
+        backup: &str,
+        since: Option<Timestamp>,
+        resume: Option<Bytes>,
+    ) -> Result<Option<Bytes>> {
+        self.read_only = false;
+        perform!(self, async {
+            let (worker, mut filter) = (&self.worker, Replays::marks_made_good_by(backup, since));
+            let after: String = resume.map_or(Ok(String::new()), |it| decode(&it).map_err(|_| Place::refusal()))?;
+            filter.append(cstr!("_id"), rawdoc! { "$gt": after });
+            let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+            worker.load_groups().await?;
+            let changes = stream::iter(&page).map(|mark| worker.unmark_erased(mark, backup));
+            changes.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?;
+            Ok(last.map(|id| encode(&id).into()))
         })
     }
 }

@@ -305,7 +305,7 @@ impl Coordinator {
     }
 
     /// A reservation that has been left wide is only for writes, so its session's transactions go on.
-    pub(super) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(crate) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         self.is_old(id, &[ReservationState::Anchored]).await
     }
 

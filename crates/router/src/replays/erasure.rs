@@ -1,17 +1,20 @@
 //! The commits whose writes a restore may have erased, by replacing this cluster's collections.
 //!
 //! Invariant: once such a restore has finished, no router reports a commit from before it that its backup lacks. A ledger does
-//! not say which collections a number wrote to, so every one of those is *erased*, and its outcome is unknown for good.
+//! not say which collections a number wrote to, so every one of those is *erased*, and its outcome is unknown.
 //!
 //! The restore lists them in the catalog, among the restored outcomes, and then gives every group its count of those. A router
 //! asks some group for that count before it reports an earlier commit, so one that is cut off from the catalog learns of it too.
 //!
 //! The restore of a lost group leaves in part the transactions that wrote to it after the backup. A ledger does not say which groups
-//! a number wrote to either, so every transaction from between the backup and the loss is marked in the same way.
+//! a number wrote to either, so every transaction from between the backup and the loss is marked in the same way. One that leaves out
+//! some of what was lost marks the backup's own transactions too.
+//!
+//! A mark says when the harm was done. It is taken back only from the commits of an earlier backup that has been restored in full.
 
-use bson::{RawArrayBuf, rawdoc};
+use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::trusted;
-use waybill_protocol::{Document, GroupId, Outcomes, SessionId, TransactionId, request};
+use waybill_protocol::{Document, GroupId, Outcomes, SessionId, Timestamp, TransactionId, request};
 
 use super::Replays;
 use super::outcomes::{Inquiry, OUTCOMES, as_kept, block_to_document, blocks_in, named, session_prefix};
@@ -21,11 +24,26 @@ use crate::error::{Cause, Result};
 /// Any one of them knows the count. With three, an election that nobody has noticed yet costs no time.
 const GROUPS_ASKED: usize = 3;
 
-/// Which of the commits that a backup lacks its restore has spoiled.
+/// Which commits a restore spoils.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Erasure {
+pub enum Erasure {
+    /// All that its backup lacks.
     All,
-    TransactionsBeforeLoss,
+    /// Of those, the transactions from before a loss. The first loss since the backup was at this time.
+    BeforeLoss(Timestamp),
+    /// Every transaction from before a loss, since some of the lost documents are not being put back.
+    AllBeforeLoss(Timestamp),
+}
+
+impl Erasure {
+    /// As errors will give it.
+    fn describe(self, backup: &str) -> String {
+        match self {
+            Self::All => backup.to_owned(),
+            Self::BeforeLoss(_) => format!("a lost group from {backup}"),
+            Self::AllBeforeLoss(_) => format!("part of what was lost from {backup}"),
+        }
+    }
 }
 
 impl Replays {
@@ -51,40 +69,77 @@ impl Replays {
     pub(crate) async fn mark_erased(&self, listing: &Document, backup: &str, erasure: Erasure) -> Result<(), Cause> {
         let blocks = blocks_in(listing)?;
         let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
-        // The catalog's group keeps a removed group's ledger under other names, which the backup may be too early to have.
-        let directory = self.directory();
-        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
-        let mut restored = Vec::new();
-        let names = Vec::from_iter(removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)));
-        for &name in &names {
-            for document in self.outcomes_under(&session_prefix(name)).await? {
-                let fields = trusted(&document);
-                if fields.get_bool("certain")? && fields.get_str("backup").is_ok_and(|it| it == backup) {
-                    restored.extend(blocks_in(&document)?.into_iter().filter(|block| block.session == name));
-                }
-            }
+        let (spared, time) = match erasure {
+            Erasure::All => (self.committed_in(backup, session).await?, self.tick()),
+            Erasure::BeforeLoss(time) => (self.committed_in(backup, session).await?, time),
+            Erasure::AllBeforeLoss(time) => (Vec::new(), time),
+        };
+        let mut erased = Vec::new();
+        for block in blocks.iter().map(|block| without(block, &spared)) {
+            erased.push(if erasure == Erasure::All { block } else { self.transactions_before_loss(block).await? });
         }
-        let mut erased = RawArrayBuf::new();
-        for mut block in blocks.iter().map(|block| without(block, &restored)) {
-            if erasure == Erasure::TransactionsBeforeLoss {
-                block = self.transactions_before_loss(block, &names).await?;
-            }
-            if block.highest().is_some() {
-                erased.push(block_to_document(&block));
-            }
+        self.store_mark(&erased, &erasure.describe(backup), time.0.cast_signed()).await
+    }
+
+    /// The marks that `backup` makes good, once it has been restored: those of all harm `since` its time, or with none only its own.
+    /// One that came with a backup is dated by another clock.
+    pub(crate) fn marks_made_good_by(backup: &str, since: Option<Timestamp>) -> RawDocumentBuf {
+        match since {
+            Some(time) => rawdoc! { "erasedAt": { "$gt": time.0.cast_signed() }, "backup": { "$exists": false } },
+            None => rawdoc! { "erasedBy": Erasure::AllBeforeLoss(Timestamp::ZERO).describe(backup) },
         }
-        if !erased.is_empty() {
-            let backup =
-                if erasure == Erasure::All { backup.to_owned() } else { format!("a lost group from {backup}") };
-            let mark =
-                named(&session_prefix(session), &rawdoc! { "certain": false, "erasedBy": backup, "blocks": erased });
-            self.insert_in_catalog(OUTCOMES, trusted(&mark).to_owned()).await?;
+    }
+
+    /// Takes the backup's commits out of a mark.
+    pub(crate) async fn unmark_erased(&self, mark: &Document, backup: &str) -> Result<(), Cause> {
+        let (blocks, fields) = (blocks_in(mark)?, trusted(mark));
+        let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
+        let whole = self.committed_in(backup, session).await?;
+        let left = Vec::from_iter(blocks.iter().map(|block| without(block, &whole)));
+        if left.iter().zip(&blocks).any(|(left, marked)| left.bits != marked.bits) {
+            self.store_mark(&left, fields.get_str("erasedBy")?, fields.get_i64("erasedAt")?).await?;
+            self.delete_from_catalog(OUTCOMES, rawdoc! { "_id": fields.get_str("_id")? }).await?;
         }
         Ok(())
     }
 
-    /// A session's numbers run in order, so all beneath one that may precede the loss do too. `names` are the session's.
-    async fn transactions_before_loss(&self, block: Outcomes, names: &[SessionId]) -> Result<Outcomes, Cause> {
+    /// Of one session. The time is no part of its `_id`, so a repeat adds nothing.
+    async fn store_mark(&self, blocks: &[Outcomes], erased_by: &str, erased_at: i64) -> Result<(), Cause> {
+        let erased: RawArrayBuf = blocks.iter().filter(|it| it.highest().is_some()).map(block_to_document).collect();
+        if erased.is_empty() {
+            return Ok(());
+        }
+        let content = rawdoc! { "certain": false, "erasedBy": erased_by, "blocks": erased };
+        let mut mark = trusted(&named(&session_prefix(blocks[0].session), &content)).to_owned();
+        mark.append(cstr!("erasedAt"), erased_at);
+        self.insert_in_catalog(OUTCOMES, mark).await.map(drop)
+    }
+
+    /// What the backup is certain of.
+    async fn committed_in(&self, backup: &str, session: SessionId) -> Result<Vec<Outcomes>, Cause> {
+        let mut committed = Vec::new();
+        for name in self.names_in_ledgers(session) {
+            for document in self.outcomes_under(&session_prefix(name)).await? {
+                let fields = trusted(&document);
+                let is_certain = fields.get_bool("certain")? || fields.get_bool("spared").unwrap_or(false);
+                if is_certain && fields.get_str("backup").is_ok_and(|it| it == backup) {
+                    committed.extend(blocks_in(&document)?.into_iter().filter(|block| block.session == name));
+                }
+            }
+        }
+        Ok(committed)
+    }
+
+    /// The catalog's group keeps a removed group's ledger under other names, which a backup may be too early to have.
+    fn names_in_ledgers(&self, session: SessionId) -> Vec<SessionId> {
+        let directory = self.directory();
+        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
+        removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)).collect()
+    }
+
+    /// A session's numbers run in order, so all beneath one that may precede the loss do too.
+    async fn transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
+        let names = self.names_in_ledgers(block.session);
         let writes = Outcomes { bits: block.written.clone(), ..block.clone() };
         let mut bits = without(&block, &[writes]).bits.to_vec();
         'search: for place in (0..8 * bits.len()).rev() {
@@ -92,8 +147,8 @@ impl Replays {
             if bits[place / 8] & bit == 0 {
                 continue;
             }
-            for &session in names {
-                if self.may_precede_loss(TransactionId { session, number }).await? {
+            for &session in &names {
+                if self.may_be_transaction_before_loss(TransactionId { session, number }).await? {
                     break 'search;
                 }
             }

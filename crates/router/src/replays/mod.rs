@@ -18,7 +18,7 @@ use std::time::Duration;
 use waybill_catalog::UserName;
 use waybill_protocol::{Instant, Outcomes, TransactionId};
 
-pub(crate) use self::erasure::Erasure;
+pub use self::erasure::Erasure;
 pub use self::format_20::{format_20_namings, format_20_session};
 use self::highest::Highest;
 pub use self::outcomes::Inquiry;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, TransactionId};
-use waybill_router::{Inquiry, RemovalState, Sought, Status, WriteOp};
+use waybill_router::{Erasure, Inquiry, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -25,7 +25,7 @@ fn restore(cluster: &mut Cluster, name: &'static str, outcomes: &[Document]) {
         client.begin().await?.restore_outcomes(outcomes).await?;
         let mut next = Some(None);
         while let Some(resume) = next {
-            next = client.begin().await?.mark_erased_outcomes(name, resume).await?.map(Some);
+            next = client.begin().await?.mark_erased_outcomes(name, Erasure::All, resume).await?.map(Some);
         }
         client.begin().await?.rename_collection("staging.part", STOCK, true).await
     };

@@ -148,6 +148,10 @@ impl CollectionState {
         Ok(state)
     }
 
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.is_restoring
+    }
+
     pub(crate) fn id(&self) -> CollectionId {
         self.definition.id
     }

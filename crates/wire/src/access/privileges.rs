@@ -98,7 +98,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "holdSnapshot" | "listSnapshot" | "listOutcomes" | "noteBackup" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "digestSnapshot" | "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
-        "listDeletions" | "releaseDeletions" => Need::Cluster(Restore),
+        "listDeletions" | "releaseDeletions" | "unmarkErasedOutcomes" | "lastSharedRestore" => Need::Cluster(Restore),
         "holdChanges" | "releaseChanges" => Need::Cluster(Backup),
         "configureChangeStreams" => Need::Cluster(ManageCluster),
         "changeStreamStatus" => Need::Cluster(Monitor),

@@ -6,7 +6,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 use waybill_catalog::{Action, STAGING_DATABASE, database_of};
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Operation, Permit, Result, SnapshotPage};
+use waybill_router::{CollectionInfo, Erasure, Operation, Permit, Result, SnapshotPage};
 
 use super::reads::listing_cursor_option;
 use crate::call::{Call, check_database};
@@ -156,22 +156,45 @@ pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operat
 }
 
 /// `{markErasedOutcomes: "backup"}` makes unknown whatever has committed, but for the restored outcomes that name that `backup`.
-/// It goes on from `resume`. With `beforeLoss`, it marks only the transactions that may precede the loss of a group.
+/// It goes on from `resume`. With `lostAt`, it marks only the transactions that may precede the loss of a group, and with `inPart` too,
+/// the backup's among them.
 pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let backup: &str = call.subject()?;
-    if backup.len() > BACKUP_NAME_BYTES_MAX {
-        return Err(
-            Error::new(Code::BadValue, format!("a backup's name has at most {BACKUP_NAME_BYTES_MAX} bytes")).into()
-        );
-    }
-    let next = match (call.arguments.flag("beforeLoss")?, take_resume(call)?) {
-        (true, resume) => operation.mark_partial_outcomes(backup, resume).await?,
-        (false, resume) => operation.mark_erased_outcomes(backup, resume).await?,
+    let backup = checked_name(call.subject()?)?;
+    let erasure = match call.arguments.optional("lostAt")? {
+        Some(time) if call.arguments.flag("inPart")? => Erasure::AllBeforeLoss(time),
+        Some(time) => Erasure::BeforeLoss(time),
+        None => Erasure::All,
     };
-    if let Some(resume) = next {
+    if let Some(resume) = operation.mark_erased_outcomes(backup, erasure, take_resume(call)?).await? {
         call.reply.binary("resume", &resume);
     }
     Ok(())
+}
+
+/// `{unmarkErasedOutcomes: "backup"}` undoes `inPart` for that backup's commits. With `since`, it undoes whatever has marked them for
+/// harm after that time. It goes on from `resume`.
+pub(super) async fn unmark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (backup, since) = (checked_name(call.subject()?)?, call.arguments.optional("since")?);
+    if let Some(resume) = operation.unmark_erased_outcomes(backup, since, take_resume(call)?).await? {
+        call.reply.binary("resume", &resume);
+    }
+    Ok(())
+}
+
+/// `{lastSharedRestore: 1}` gives the `backup` that a restore with `--part` last finished. `set` then replaces it.
+pub(super) async fn last_shared_restore(call: &mut Call<'_>) -> Result<()> {
+    let next = call.arguments.optional("set")?.map(checked_name).transpose()?;
+    call.finish_arguments()?;
+    let backup = call.worker().last_shared_restore(next).await?;
+    call.reply.string("backup", &backup);
+    Ok(())
+}
+
+fn checked_name(backup: &str) -> Result<&str, Error> {
+    match backup.len() {
+        ..=BACKUP_NAME_BYTES_MAX => Ok(backup),
+        _ => Err(Error::new(Code::BadValue, format!("a backup's name has at most {BACKUP_NAME_BYTES_MAX} bytes"))),
+    }
 }
 
 /// `{forgetUnknownOutcomes: 1}` lets statuses be `aborted` again after the restore of a backup of format 1. Send it

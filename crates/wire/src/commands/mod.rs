@@ -178,6 +178,8 @@ commands! {
     "noteBackup": Other, admin, direct(backups::note_backup);
     "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
     "markErasedOutcomes": Other, admin, operation(backups::mark_erased_outcomes);
+    "unmarkErasedOutcomes": Other, admin, operation(backups::unmark_erased_outcomes);
+    "lastSharedRestore": Other, admin, direct(backups::last_shared_restore);
     "forgetUnknownOutcomes": Other, admin, operation(backups::forget_unknown_outcomes);
     "restoreBalancer": Other, admin, operation(backups::restore_balancer);
     "listLosses": Other, admin, operation(backups::list_losses);

@@ -1,8 +1,8 @@
 //! Making an ordinary backup of one time, from a base and the changes since.
 //!
-//! Invariant: the same archive and time give the same bytes. An interrupted restore knows its backup by their sums.
+//! Invariant: the same base and time give the same bytes. An interrupted restore knows what it has loaded by their sums.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -44,6 +44,7 @@ type Wanted<'a> = BTreeMap<u64, &'a Definition>;
 struct Twins(Vec<Version>);
 
 /// `choices` are as for `--collection`. With none, it has every collection. It has only this share of their documents.
+/// Gives the identities of all the collections of that time, chosen or not.
 pub(in crate::backup) fn fold(
     archive: &Archive,
     moment: Moment,
@@ -52,9 +53,11 @@ pub(in crate::backup) fn fold(
     out: &Path,
     jobs: u16,
     problems: &Problems,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
     let point = moment.locate(archive, jobs)?;
-    let chosen = choose(collections_at(archive, &point)?, choices)?;
+    let listed = collections_at(archive, &point)?;
+    let identities = listed.iter().filter_map(|it| it.identity.clone()).collect();
+    let chosen = choose(listed, choices)?;
     let users_and_roles = users_and_roles_at(archive, &point)?;
     let wanted: Wanted = chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, &it.definition))).collect();
     let partitions = read_archive(archive, &point, &wanted, own, jobs)?;
@@ -83,7 +86,7 @@ pub(in crate::backup) fn fold(
     let balancer = point.last_early.balancer;
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
     sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
-    sums.write(out)
+    sums.write(out).map(|()| identities)
 }
 
 /// Leaves out what a `$out` or a restore had half written.

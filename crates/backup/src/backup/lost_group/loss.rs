@@ -1,7 +1,10 @@
 //! One loss of one group, as it touched one collection.
 //!
-//! Beside each file's counts (see `file_progress`), its `progress` has two marks: `repaired` once some backup has been put back in
-//! full, and `named_BACKUP` once the operator has been told of that backup's documents which are in doubt.
+//! Beside each file's counts (see `file_progress`), its `progress` has these marks:
+//!
+//! - `source_as_of_TIME`, before anything is put back from a backup of that time.
+//! - `repaired`, once some backup has been put back in full.
+//! - `named_BACKUP`, once the operator has been told of that backup's documents which are in doubt; and `in_doubt`, if there were any.
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
@@ -12,6 +15,8 @@ use crate::client::{ADMIN, Client};
 use crate::definition::count_in;
 
 pub(super) const REPAIRED: &str = "repaired";
+pub(super) const IN_DOUBT: &str = "in_doubt";
+const SOURCE: &str = "source_as_of_";
 
 pub(super) struct Loss {
     pub(super) group: String,
@@ -67,6 +72,21 @@ impl Loss {
 
     pub(super) fn is_marked(&self, mark: &str) -> bool {
         field(&self.progress, mark).is_some()
+    }
+
+    pub(super) fn note_source(&self, client: &mut Client, backup_time: Timestamp) -> Result<()> {
+        // Release 0.3.0 did not say which backup it had put back.
+        let is_unnamed = !self.progress.is_empty() && self.oldest_source().is_none();
+        let (seconds, increment) = if is_unnamed { (0, 0) } else { (backup_time.time, backup_time.increment) };
+        self.raise(client, &format!("{SOURCE}{seconds:010}_{increment}"), 1)
+    }
+
+    pub(super) fn oldest_source(&self) -> Option<Timestamp> {
+        let read = |mark: &str| {
+            let (seconds, increment) = mark.strip_prefix(SOURCE)?.split_once('_')?;
+            Some(Timestamp { time: seconds.parse().ok()?, increment: increment.parse().ok()? })
+        };
+        self.progress.iter().flatten().filter_map(|(mark, _)| read(mark.as_str())).min()
     }
 
     /// Raises a count in its `progress`.

@@ -5,6 +5,7 @@
 //! command. The cluster remembers how far it has come, so a second run does only what the first has left.
 //!
 //! Before it inserts, it has the cluster refuse every repeat of a write that the backup holds, and mark the transactions left in part.
+//! The backup's word that a transaction has committed counts only once none of its documents is still lost.
 
 mod deletions;
 mod file_progress;
@@ -18,21 +19,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use bson::{RawBsonRef, RawDocument, Timestamp, rawdoc};
+use bson::{RawBsonRef, RawDocument, rawdoc};
 use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::{field, show};
 
 use self::deletions::Deletions;
 use self::file_progress::FileProgress;
-use self::loss::{Loss, REPAIRED};
+use self::loss::{IN_DOUBT, Loss, REPAIRED};
 use self::namesakes::Verdict;
 use self::survey::Survey;
 use super::checksums::Sums;
 use super::loading::AS_STORED;
 use super::losses::{Losses, list_losses};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
-use super::outcomes::{bar_repeats, mark_partial_outcomes};
+use super::outcomes::Outcomes;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 use crate::problems::Problems;
@@ -53,6 +54,8 @@ pub(super) struct Repair<'a> {
     pub(super) directory: &'a Path,
     pub(super) sums: &'a Sums,
     pub(super) manifest: &'a Manifest,
+    /// Of all the backup's collections, chosen or not.
+    pub(super) identities: BTreeSet<String>,
     /// The operator has named the collections, so one that has been replaced is restored all the same.
     pub(super) goes_by_name: bool,
     pub(super) jobs: u16,
@@ -73,10 +76,17 @@ impl<'a> Repair<'a> {
         let client = &mut Client::new(self.deployment, 0)?;
         let (counts, losses) = self.find_losses(client, groups).context("nothing was changed")?;
         let plan = self.plan(groups, &counts, &losses);
-        let mut deletions = Deletions::new(self.time(), plan.iter().map(|(loss, _)| loss.collection));
+        let mut deletions = Deletions::new(self.manifest.timestamp(), plan.iter().map(|(loss, _)| loss.collection));
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
-        bar_repeats(client, self.directory, self.sums, self.manifest)?;
-        mark_partial_outcomes(client, self.directory, self.sums, self.manifest)
+        let outcomes = Outcomes { directory: self.directory, sums: self.sums, manifest: self.manifest };
+        let is_planned = |loss: &Loss| plan.iter().any(|(it, _)| std::ptr::eq(*it, loss));
+        let leaves_some = losses
+            .iter()
+            .any(|it| self.identities.contains(&it.identity) && !it.is_marked(REPAIRED) && !is_planned(it));
+        let lost_at = losses.iter().map(|loss| loss.time).min().context("no loss is on record")?;
+        outcomes.bar_repeats(client)?;
+        outcomes
+            .mark_partial(client, lost_at, leaves_some)
             .context("cannot mark the transactions that may be partial")?;
         let (deletions, mut finished) = (Mutex::new(deletions), Vec::new());
         self.progress.show_during("Restoring", || {
@@ -88,6 +98,10 @@ impl<'a> Repair<'a> {
             })
         })?;
         counts.check_none_since(client).context("the restore is UNFINISHED; run it again, for that group too")?;
+        let (_, by_now) = self.find_losses(client, &[])?;
+        if by_now.iter().all(|loss| !self.identities.contains(&loss.identity) || self.has_made_whole(loss)) {
+            outcomes.confirm_repaired(client).context("the restore is UNFINISHED; run it again to finish it")?;
+        }
         groups.iter().try_for_each(|group| self.release_deletions(client, group, &losses, &finished))?;
         println!(
             "Restored {} documents to the ranges that {} lost, as of {}. {} others were there already, and are left as they are. \
@@ -112,7 +126,7 @@ impl<'a> Repair<'a> {
                 "the cluster has no record that {group} lost any range of its collections"
             );
             let mut own = records.iter().map(|record| Loss::read(group, record)).collect::<Result<Vec<_>>>()?;
-            own.retain(|loss| loss.time > self.time());
+            own.retain(|loss| loss.time > self.manifest.timestamp());
             ensure!(!is_named || !own.is_empty(), "this backup was taken after {group} was lost: use an earlier one");
             losses.append(&mut own);
         }
@@ -154,6 +168,11 @@ impl<'a> Repair<'a> {
             }
         }
         None
+    }
+
+    /// What an earlier backup has put back is kept, and lacks the writes between the two.
+    fn has_made_whole(&self, loss: &Loss) -> bool {
+        loss.is_marked(REPAIRED) && !loss.is_marked(IN_DOUBT) && loss.oldest_source() >= Some(self.manifest.timestamp())
     }
 
     /// Unless a later run may still have something to put back.
@@ -199,13 +218,14 @@ impl<'a> Repair<'a> {
         }
         let client = &mut Client::new(self.deployment, 0)?;
         client.begin_changes(&loss.database)?;
+        loss.note_source(client, self.manifest.timestamp())?;
         let survey = Survey::new(loss, losses, loss.check_name(client)?);
         self.fill_in(&survey, collection, deletions)?;
         let refused = self.for_each_file(&files, |client, file, failure| {
             self.put_back(client, loss, file, &survey, deletions, failure)
         })?;
         if !loss.is_marked(&named) {
-            self.name_doubts(loss, collection, &survey, deletions.lock().cover(loss))?;
+            self.name_doubts(client, loss, collection, &survey, deletions.lock().cover(loss))?;
             loss.raise(client, &named, 1)?;
         }
         let is_finished = refused.iter().all(|&count| count == 0);
@@ -256,7 +276,8 @@ impl<'a> Repair<'a> {
                     Verdict::WasDeleted => _ = self.tally.deleted.fetch_add(1, Relaxed),
                     // `name_doubts` will not run again, and this one was not in doubt when it did.
                     Verdict::InDoubt(doubt) if loss.is_marked(&self.named_mark()) => {
-                        self.tally.problems.report(label(loss, &document), doubt)
+                        self.tally.problems.report(label(loss, &document), doubt);
+                        loss.raise(client, IN_DOUBT, 1)?;
                     }
                     Verdict::InDoubt(_) => {}
                     Verdict::PutBack | Verdict::PutBackBesideTwin => {
@@ -289,7 +310,14 @@ impl<'a> Repair<'a> {
     }
 
     /// It reads every file, so it also names those that an interrupted run has passed over.
-    fn name_doubts(&self, loss: &Loss, collection: &Collection, survey: &Survey, has_deletions: bool) -> Result<()> {
+    fn name_doubts(
+        &self,
+        client: &mut Client,
+        loss: &Loss,
+        collection: &Collection,
+        survey: &Survey,
+        has_deletions: bool,
+    ) -> Result<()> {
         let unrecorded = "not all deletions since the loss are on record, so documents that were deleted may be back";
         match (has_deletions, loss.deletions_kept_from) {
             (true, _) => {}
@@ -299,6 +327,7 @@ impl<'a> Repair<'a> {
         if !survey.is_needed() {
             return Ok(());
         }
+        let earlier = self.tally.problems.count();
         self.each_document(collection, |document| {
             match survey.concerns(document).then(|| survey.judge(document)).transpose()? {
                 Some(Verdict::InDoubt(doubt)) => self.tally.problems.report(label(loss, document), doubt),
@@ -310,7 +339,8 @@ impl<'a> Repair<'a> {
                 _ => {}
             }
             Ok(())
-        })
+        })?;
+        if self.tally.problems.count() > earlier { loss.raise(client, IN_DOUBT, 1) } else { Ok(()) }
     }
 
     fn for_each_file<T: Send>(
@@ -362,10 +392,6 @@ impl<'a> Repair<'a> {
     /// By its contents, so that no other backup's file has it.
     fn key_of(&self, path: &str) -> &str {
         &self.sums.0[path][..KEY_DIGITS]
-    }
-
-    fn time(&self) -> Timestamp {
-        Timestamp { time: self.manifest.time.0, increment: self.manifest.time.1 }
     }
 }
 

@@ -35,6 +35,11 @@ impl Holdings {
         self.compare(found, wanted).map(|()| found)
     }
 
+    /// For a part, which is given its lifetimes just before its real name.
+    pub(super) fn check_but_for_expiry(&self, wanted: &Definition) -> Result<()> {
+        self.compare(&self.get(wanted).context("it is missing")?.without_expiry(), wanted)
+    }
+
     /// Only those of its lifetimes that have still to be started. An application may have dropped an index, or set its own.
     pub(super) fn awaiting_expiry(&self, wanted: &Definition) -> Option<Definition> {
         let (found, bare) = (self.get(wanted)?, wanted.without_expiry());

@@ -1,0 +1,194 @@
+//! `waybill restore`.
+//!
+//! Invariant: no collection has its real name until every collection is whole, and the staging database is there from
+//! the first change to the last. So another run can carry on from any point; see `marker`.
+
+mod comparison;
+mod machines;
+mod marker;
+mod opening;
+mod plan;
+mod publishing;
+mod staging;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use self::plan::Plan;
+use self::publishing::publish;
+use self::staging::Staging;
+use super::archive::{Archive, Moment, fold};
+use super::checksums::Sums;
+use super::lost_group::{Repair, Tally};
+use super::manifest::Manifest;
+use super::misfits::set_misfits_aside;
+use super::omissions::Omissions;
+use super::rehearsal::rehearse;
+use super::share::Share;
+use crate::client::{Client, Target};
+use crate::local_path::check_local;
+use crate::problems::Problems;
+use crate::progress::{Progress, positive};
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    target: Target,
+    /// What `waybill backup` made. An archive may be at s3://BUCKET/PREFIX
+    #[arg(long, alias = "dir", alias = "in", value_name = "DIR")]
+    from: PathBuf,
+    /// From an archive, restore what there was when this second began, as in 2027-01-08T09:30:00Z. Or give `latest`, or a
+    /// cluster time as SECONDS,INCREMENT. It needs room in TMPDIR for twice the compressed data
+    #[arg(long, value_name = "TIME", group = "archive")]
+    to_time: Option<Moment>,
+    /// Only print the times that an archive can restore; no cluster is needed
+    #[arg(long, group = "archive")]
+    list_times: bool,
+    /// The key that the archive was encrypted with
+    #[arg(long, value_name = "FILE", requires = "archive")]
+    key_file: Option<PathBuf>,
+    /// Only verify that the backup is whole and can be restored; no cluster is needed
+    #[arg(long, visible_alias = "dry-run")]
+    check: bool,
+    /// Put back only the ranges that this group owned when it lost its disks, and replace nothing. May be repeated
+    #[arg(long, value_name = "GROUP", conflicts_with_all = ["drop", "replace_users"])]
+    lost_group: Vec<String>,
+    /// Restore only this DATABASE.COLLECTION, or all of DATABASE.*, and no users. May be repeated
+    #[arg(long, short, value_name = "NAMESPACE", conflicts_with = "replace_users")]
+    collection: Vec<String>,
+    /// Restore a chosen collection under another name, as in shop.invoices=shop.invoices_before. May be repeated
+    #[arg(long, value_name = "OLD=NEW", requires = "collection", conflicts_with = "lost_group")]
+    rename: Vec<String>,
+    /// Replace collections that the cluster has already. All that was written to them since the backup is erased
+    #[arg(long)]
+    drop: bool,
+    /// Give users that the cluster has already the passwords and roles that they have in the backup, and roles their privileges
+    #[arg(long)]
+    replace_users: bool,
+    /// Restore this DATABASE.COLLECTION without its validator, such as one that only an earlier release accepted
+    #[arg(long, value_name = "NAMESPACE")]
+    skip_validator: Vec<String>,
+    /// Share the restore among N machines, each running the same command. The first waits for the others, and finishes it
+    #[arg(long, value_name = "K/N", default_value = "1/1", conflicts_with = "lost_group")]
+    part: Share,
+    /// How many files to load at once
+    #[arg(long, default_value_t = 8)]
+    jobs: u16,
+    /// Load no faster than this
+    #[arg(long, value_parser = positive)]
+    mib_per_s: Option<f64>,
+}
+
+const UNFINISHED: &str = "the restore is UNFINISHED; run it again to finish it";
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+impl RestoreArgs {
+    pub fn run(self) -> Result<()> {
+        if self.part == Share::ALL || !self.part.is_first() || self.check || self.list_times {
+            return self.restore();
+        }
+        machines::lead(&mut Client::new(&self.target.connect_patiently()?, 0)?, || self.restore())
+    }
+
+    fn restore(self) -> Result<()> {
+        let refusal = format!("the backup in {} is refused, and nothing was changed", self.from.display());
+        if self.to_time.is_none() && !self.list_times {
+            check_local(&self.from).context("only --to-time and --list-times read from S3")?;
+            ensure!(
+                !Archive::is_in(&self.from),
+                "{} is an archive: give --to-time, or --list-times",
+                self.from.display()
+            );
+            return self.restore_directory(&refusal, BTreeSet::new());
+        }
+        let archive = Archive::open(&self.from, self.key_file.as_deref()).context(refusal.clone())?;
+        let Some(moment) = self.to_time else {
+            println!("{}", archive.describe_times()?);
+            return Ok(());
+        };
+        ensure!(
+            self.part == Share::ALL || !matches!(moment, Moment::Latest),
+            "each machine could find another latest time: with --part, give one that --list-times shows"
+        );
+        let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
+        let problems = Problems::default();
+        let identities = fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs, &problems)
+            .context(refusal.clone())?;
+        Self { from: folded.path().into(), ..self }.restore_directory(&refusal, identities)?;
+        problems.verdict()
+    }
+
+    /// `identities` are of any collections of that time which the directory may leave out.
+    fn restore_directory(self, refusal: &str, mut identities: BTreeSet<String>) -> Result<()> {
+        let refused = || refusal.to_owned();
+        let sums = Sums::read(&self.from).with_context(refused)?;
+        let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
+        identities.extend(manifest.collections.iter().filter_map(|it| it.identity.clone()));
+        self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
+        if !self.collection.is_empty() {
+            manifest.keep_only(&self.collection)?;
+        }
+        for names in &self.rename {
+            let (old, new) = names.split_once('=').context("--rename takes OLD=NEW")?;
+            manifest.rename(old, new)?;
+        }
+        let omissions = Omissions::allowed_in(&manifest);
+        if self.to_time.is_none() {
+            manifest.keep_share(self.part);
+        }
+        if manifest.is_of_first_release() {
+            ensure!(self.part == Share::ALL, "a backup of format 1 cannot be restored with --part");
+            set_misfits_aside(&self.from, &sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
+        }
+        let digests = rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
+        omissions.take_out_of(&mut manifest);
+        let mut summary = manifest.summary();
+        if self.part != Share::ALL {
+            summary += &format!(" (counting only the documents of part {})", self.part);
+        }
+        if self.check {
+            omissions.verdict("A restore would bring back every document, and all the rest")?;
+            println!("The backup is whole: {summary}");
+            return Ok(());
+        }
+        let deployment = self.target.connect_patiently()?;
+        if !self.lost_group.is_empty() {
+            let (goes_by_name, progress) = (!self.collection.is_empty(), Progress::new(0, self.mib_per_s));
+            let (deployment, directory, sums, manifest) = (&deployment, &self.from, &sums, &manifest);
+            return Repair {
+                deployment,
+                directory,
+                sums,
+                manifest,
+                identities,
+                goes_by_name,
+                jobs: self.jobs,
+                progress,
+                tally: Tally::default(),
+            }
+            .run(&self.lost_group);
+        }
+        let (client, plan) =
+            (&mut Client::new(&deployment, 0)?, Plan { args: &self, manifest: &manifest, sums: &sums });
+        if !self.part.is_first() {
+            let unfinished = "this part is UNFINISHED; run it again to finish it";
+            let Some(run) = machines::await_first(client, plan).context(unfinished)? else {
+                println!(
+                    "The first machine has finished this restore. To restore the backup once more, start that one first"
+                );
+                return Ok(());
+            };
+            Staging::new(plan, &deployment, client, digests).help(&run).context(unfinished)?;
+            println!("Loaded {summary}. The first machine finishes the restore");
+            return Ok(());
+        }
+        let staged = Staging::new(plan, &deployment, client, digests).run()?;
+        publish(client, plan, staged)?;
+        omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;
+        println!("Restored {summary}");
+        Ok(())
+    }
+}
