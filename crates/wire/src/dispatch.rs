@@ -196,6 +196,9 @@ async fn perform(command: &Command, call: &mut Call<'_>, test_commands: bool) ->
         return Ok(answer);
     }
     if let Err(mut error) = execute(command, call).await {
+        if error.advice == Advice::RerunTransaction {
+            error = Box::pin(commands::confirm_rerun(call, error)).await;
+        }
         call.hide_values(command.name, &mut error.cause);
         return Err(error);
     }

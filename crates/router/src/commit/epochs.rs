@@ -90,6 +90,11 @@ impl Coordinator {
         self.call_each(&joining, |_| request::JoinEpoch(began)).all().await
     }
 
+    /// It rises as this router hears of each loss. An answer that it gave from memory before then must be sought again.
+    pub fn epoch_began(&self) -> Timestamp {
+        self.epochs().current().began
+    }
+
     /// Every router reads the catalog each second, so this waits only after a leap of some clock, or a long outage.
     pub(crate) async fn make_safe(&self, time: Timestamp) -> Result<(), Cause> {
         let epochs = &self.process().epochs;

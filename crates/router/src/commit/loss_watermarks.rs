@@ -327,7 +327,7 @@ impl Coordinator {
     }
 
     /// Also true while this router has still to find out.
-    pub(super) fn may_lack_witness(&self) -> bool {
+    pub(crate) fn may_lack_witness(&self) -> bool {
         self.may_find(|old| old.lacks_witness)
     }
 
@@ -386,16 +386,36 @@ impl Coordinator {
     }
 
     /// Whether its bucket is blind, and nothing shows that it is new. A claim since the loss does so only if every router
-    /// has reported, since it may be of an ID that had committed.
+    /// has reported. Until then nothing does: a whole old transaction that is sent again looks like a new session's first.
     pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
-        } else if self.lacks_witness().await? {
-            return Ok(self.first_commit_since_loss(id.session).await?.is_none_or(|first| id.number <= first));
+        } else if self.lacks_witness().await? && self.read_counter(&self.forgetting_counter()).await? == 0 {
+            return Ok(true);
         }
         let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
         self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await.map(|is_new| !is_new)
+    }
+
+    /// On an operator's word that no ID from before the latest loss will be sent or asked about again.
+    pub(crate) async fn forget_ids_before_loss(&self) -> Result<(), Cause> {
+        self.load_groups().await?;
+        if self.group_incarnations().has_successors() {
+            self.increment_counter(&self.forgetting_counter()).await?;
+        }
+        Ok(())
+    }
+
+    fn forgetting_counter(&self) -> String {
+        format!("forgottenBefore.{}", self.epoch_began().0)
+    }
+
+    /// Whether a claim replica has heard it, or an earlier number's commit, first claimed since the latest loss.
+    pub(super) async fn is_claimed_since_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        let highest = |old: &Highest| old.by_session.get(&id.session).max(old.claimed.get(&id.session)).copied();
+        let highest_then = self.consult_loss_watermarks(highest).await?;
+        self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await
     }
 
     /// The first that is found ends the wait.
@@ -415,14 +435,19 @@ impl Coordinator {
     /// Every retryable write needs them, and the first might come while the catalog is silent.
     pub(super) fn read_loss_watermarks_ahead(&self) {
         if self.group_incarnations().has_successors() {
-            self.start_chore(Chore::ReadLossWatermarks, async |worker| {
-                let heeded = worker.consult_loss_watermarks(|old| old.late_reports).await?;
-                if worker.read_counter(LATE_REPORTS).await? != heeded {
-                    worker.read_loss_watermarks(worker.group_incarnations().successors_listed_by()).await?;
-                }
-                Ok(())
-            });
+            self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.refresh_loss_watermarks().await);
         }
+    }
+
+    /// Afterwards this router heeds every report that had been made on the losses that it knows of.
+    pub(crate) async fn refresh_loss_watermarks(&self) -> Result<(), Cause> {
+        let group_incarnations = self.group_incarnations();
+        while group_incarnations.has_successors()
+            && self.consult_loss_watermarks(|old| old.late_reports).await? != self.read_counter(LATE_REPORTS).await?
+        {
+            self.read_loss_watermarks(group_incarnations.successors_listed_by()).await?;
+        }
+        Ok(())
     }
 
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.

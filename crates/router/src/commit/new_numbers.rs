@@ -93,7 +93,7 @@ impl Coordinator {
     }
 
     /// The lowest that the session is known to have begun in the present epoch, and asked to commit.
-    pub(super) async fn first_commit_since_loss(&self, session: SessionId) -> Result<Option<u64>, Cause> {
+    async fn first_commit_since_loss(&self, session: SessionId) -> Result<Option<u64>, Cause> {
         let field = field_of(self.epochs().current().stored());
         Ok(self.read_beside_fence(TransactionId { session, number: 0 }, &field).await?.map(i64::cast_unsigned))
     }
@@ -105,7 +105,15 @@ impl Coordinator {
             && self.first_commit_since_loss(id.session).await?.is_none_or(|first| id.number < first)
             && !self.has_own_fence_bit(id, BEGUN).await?
             && !self.is_claimed_by_transaction(id).await?
-            && self.lacks_witness().await?)
+            && self.lacks_witness().await?
+            && !self.was_settled_as_new(id).await?)
+    }
+
+    /// Routers of format 30 reported no beginnings. For an ID that they have settled, the claim replicas still show its own.
+    async fn was_settled_as_new(&self, id: TransactionId) -> Result<bool, Cause> {
+        Ok(self.has_own_fence_bit(id, "numbers").await?
+            && !self.has_own_fence_bit(id, "written").await?
+            && self.is_claimed_since_loss(id).await?)
     }
 }
 

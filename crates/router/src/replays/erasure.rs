@@ -162,7 +162,7 @@ impl Replays {
     }
 
     /// Zero if there has been none.
-    async fn batches_at_last_erasure(&self) -> Result<u64, Cause> {
+    pub(super) async fn batches_at_last_erasure(&self) -> Result<u64, Cause> {
         let directory = self.directory();
         loop {
             let mut groups = Vec::from_iter(directory.groups().into_iter().chain([GroupId::CATALOG]));

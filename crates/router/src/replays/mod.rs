@@ -11,7 +11,9 @@ mod erasure;
 mod format_20;
 mod highest;
 mod outcomes;
+mod put_back;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -41,6 +43,8 @@ own_state!(Replays in replays);
 #[derive(Default)]
 pub(crate) struct Shared {
     summary: Mutex<Arc<Summary>>,
+    /// The old numbers of lost groups have been read since this many were counted.
+    heeded_batches: AtomicU64,
     /// Held by the one worker that is making a summary.
     summarizing: futures::lock::Mutex<()>,
 }
@@ -94,6 +98,7 @@ impl Replays {
         let Some(_alone) = restored.summarizing.try_lock() else { return Ok(()) };
         self.learn_of_restores().await?;
         let batches = self.restored_batches();
+        self.heed_numbers_put_back(batches).await?;
         let covered = lock(&restored.summary).batches;
         assert!(
             covered <= batches,

@@ -167,6 +167,7 @@ impl Transactions {
             }
             Stage::Claiming(_) | Stage::Running { .. } | Stage::Committing(_) => Found::InUse,
             Stage::InDoubt(participant_list) => Found::InDoubt(participant_list.clone()),
+            Stage::Committed { wrote_in: Some(epoch) } if self.epochs().has_ended(*epoch) => Found::Elsewhere,
             Stage::Committed { .. } => Found::Ended(Verdict::Committed),
             Stage::Aborted { attempt: Some(_), reason } => Found::Ended(Verdict::Aborted(reason.clone())),
             Stage::Aborted { attempt: None, .. } | Stage::Lost(_) | Stage::Write => Found::Elsewhere,
@@ -177,7 +178,7 @@ impl Transactions {
     async fn commit_open(&self, mut transaction: Box<Transaction>) -> Result<Verdict, Cause> {
         self.close_cursors(&transaction);
         let (id, attempt, age) = (transaction.id, transaction.attempt, transaction.age);
-        let wrote = !transaction.lacks_voter();
+        let wrote_in = (!transaction.lacks_voter()).then_some(transaction.claimed_in);
         let (sender, receiver) = oneshot::channel();
         let (worker, mut pass) = (self.clone(), transaction.pass.take());
         let report = move |outcome| {
@@ -188,7 +189,7 @@ impl Transactions {
                 Outcome::Committed => {
                     process.committed.increment();
                     pass.iter_mut().for_each(Pass::note_committed);
-                    (Stage::Committed { wrote }, Ok(Verdict::Committed))
+                    (Stage::Committed { wrote_in }, Ok(Verdict::Committed))
                 }
                 Outcome::Aborted(abort) => {
                     process.aborted.increment();

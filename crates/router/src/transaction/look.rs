@@ -13,11 +13,15 @@ impl Transactions {
     pub async fn look_at_transaction(&self, id: TransactionId) -> Result<Status> {
         if let Some(session) = self.process().sessions.0.shard(&id.session).get(&id.session)
             && session.number == id.number
-            && matches!(session.stage, Stage::Committed { wrote: true })
+            && self.vouches_for(&session.stage)
         {
             return Ok(Status::Committed);
         }
         Ok(self.unless_electing(self.look(id)).await?.unwrap_or(Status::Pending))
+    }
+
+    fn vouches_for(&self, stage: &Stage) -> bool {
+        matches!(stage, Stage::Committed { wrote_in: Some(epoch) } if !self.epochs().has_ended(*epoch))
     }
 
     async fn look(&self, id: TransactionId) -> Result<Status, Cause> {
@@ -60,7 +64,7 @@ impl Transactions {
         if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
             && session.number == id.number
         {
-            if matches!(session.stage, Stage::Committed { wrote: true }) {
+            if self.vouches_for(&session.stage) {
                 return Ok(Status::Committed);
             }
             self.abort_session(session, "its status was asked for");

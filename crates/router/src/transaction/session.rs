@@ -17,7 +17,7 @@ use super::aborts::UnreportedAbort;
 use super::first_claim::FirstClaim;
 use super::grounds::Grounds;
 use super::state::Transaction;
-use crate::commit::{Hearing, aborted, defeat};
+use crate::commit::{Epoch, Hearing, aborted, defeat};
 use crate::error::{Advice, Cause, Error, Result, in_transaction, is_transient};
 use crate::runtime::Sharded;
 
@@ -73,8 +73,9 @@ pub(crate) enum Stage {
     Committing(Attempt),
     /// Prepared, but some group's vote never came.
     InDoubt(ParticipantList),
+    /// `wrote_in` is absent if it only read. Its writes may go with a lost group, so this vouches for them only in that epoch.
     Committed {
-        wrote: bool,
+        wrote_in: Option<Epoch>,
     },
     /// `attempt` is absent if this router never won the ID. Another may have, and only the claim replicas can stop that.
     Aborted {

@@ -34,7 +34,7 @@ fn pallets_with(setback: Setback) -> Cluster {
     cluster
 }
 
-fn delete(filter: RawDocumentBuf) -> WriteOp {
+pub(crate) fn delete(filter: RawDocumentBuf) -> WriteOp {
     WriteOp::Delete { query: query(filter), multi: false, image: false }
 }
 

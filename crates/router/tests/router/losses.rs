@@ -1069,7 +1069,7 @@ fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_
         let begun = if has_reported { aborted } else { unknown };
         for router in [1, 2] {
             let statuses = [5, 7, 8, 9, 10, 11, 12].map(|it| status_or_code(&mut cluster, router, numbered(1, it)));
-            assert_eq!(statuses, [unknown, begun, begun, Ok(Status::Committed), aborted, aborted, aborted]);
+            assert_eq!(statuses, [unknown, begun, begun, Ok(Status::Committed), begun, begun, begun]);
             assert_eq!([2, 3].map(|session| status_or_code(&mut cluster, router, id(session))), [aborted, begun]);
         }
         assert_eq!(cluster.commit(2, numbered(1, 5), Some(token)).unwrap_err().cause.code, Code::OutcomeUnknown);

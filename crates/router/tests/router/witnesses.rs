@@ -3,9 +3,10 @@
 use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId};
-use waybill_router::{Advice, Config, Inquiry, Mode, RangeChoice, Sought, Status};
+use waybill_protocol::{ClusterRequest, GroupId, Request, TransactionId};
+use waybill_router::{Advice, Config, Erasure, Inquiry, Mode, RangeChoice, Sought, Status};
 
+use crate::batches::delete;
 use crate::client::*;
 use crate::cluster::{Cluster, SESSION_TIMEOUT};
 use crate::losses::{accept_loss_of, restored_from, status_or_code};
@@ -177,4 +178,68 @@ fn no_statement_takes_a_successors_word_for_a_snapshot_from_before_the_loss() {
         });
         assert_eq!(outcome.map_err(|it| it.cause.code), Err(Code::SnapshotUnavailable), "{statement}");
     }
+}
+
+#[test]
+fn a_replayed_commit_shows_no_later_number_to_be_new_until_an_operator_says_so() {
+    let mut cluster = Cluster::new(1);
+    [1, 2].into_iter().for_each(|number| commit(&mut cluster, 0, numbered(number), 0));
+    cluster.kill_router(0);
+    lose(&mut cluster, G0);
+    commit(&mut cluster, 1, numbered(1), 0);
+    cluster.pass(2000);
+    assert_eq!(status_or_code(&mut cluster, 2, numbered(2)), UNKNOWN);
+
+    cluster.run(1, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+    cluster.write_in(1, id(2), vec![insert(rawdoc! {})]).unwrap();
+    assert_eq!([numbered(2), id(2)].map(|it| status_or_code(&mut cluster, 2, it)), [UNKNOWN, ABORTED]);
+}
+
+#[test]
+fn a_router_that_is_cut_off_from_the_catalog_advises_no_rerun_of_what_a_restore_has_put_back() {
+    let mut cluster = Cluster::new(1);
+    let may_rerun =
+        |cluster: &mut Cluster, id| cluster.run(2, async move |it| it.worker.check_not_put_back(id).await).is_ok();
+    commit(&mut cluster, 0, id(1), 0);
+    let listed = cluster.run(1, async |it| it.begin().await?.list_outcomes(None).await).unwrap().documents;
+    cluster.kill_router(0);
+    lose(&mut cluster, G0);
+    cluster.pass(5000);
+    cluster.drop_link(2, GroupId::CATALOG);
+    assert!(may_rerun(&mut cluster, id(2)));
+    let restore = async |it: Client| {
+        it.begin().await?.restore_lost_outcomes(listed).await?;
+        let (erasure, mut next) = (Erasure::BeforeLoss(it.worker.cluster_time()), Some(None));
+        while let Some(resume) = next {
+            next = it.begin().await?.mark_erased_outcomes("monday", erasure, resume).await?.map(Some);
+        }
+        waybill_router::Result::<()>::Ok(())
+    };
+    cluster.run(1, restore).unwrap();
+    assert!(!may_rerun(&mut cluster, id(1)));
+    cluster.mend_link(2, GroupId::CATALOG);
+    assert_eq!([1, 2].map(|session| may_rerun(&mut cluster, id(session))), [false, true]);
+}
+
+#[test]
+fn a_successor_that_is_still_joining_records_its_deletions() {
+    let mut cluster = Cluster::with_stock();
+    let before = cluster.worker(0).cluster_time();
+    cluster.form_again(G2);
+    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Cluster(ClusterRequest::Enrol(_))));
+    let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    cluster.pass(2000);
+    cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 2, "site": 2 })).await).unwrap();
+    for site in [1, 2] {
+        cluster.run(0, async move |it| it.write(delete(rawdoc! { "site": site })).await).unwrap();
+    }
+    cluster.heal();
+    cluster.elect(G2);
+    cluster.finish(accepting).unwrap();
+    let (mut deletions, mut resume) = (0, None);
+    for _ in 0..3 {
+        let page = cluster.run(0, async move |it| it.begin().await?.list_deletions(before, resume).await).unwrap();
+        (deletions, resume) = (deletions + page.deletions.len(), Some(page.resume));
+    }
+    assert_eq!(deletions, 2);
 }

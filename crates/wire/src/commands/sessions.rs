@@ -17,10 +17,17 @@ pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     pace_inquiry(call, Some(id)).await?;
     let (worker, token) = (call.worker(), call.options.recovery_token());
     let is_repeat = !worker.has_open(id);
-    let outcome = worker.commit_transaction(id, token, call.options.time_limit).await;
-    if is_repeat && outcome.is_ok() {
+    let outcome = loop {
+        let epoch = worker.epoch_began();
+        let outcome = worker.commit_transaction(id, token.clone(), call.options.time_limit).await;
+        if !is_repeat || outcome.is_err() {
+            break outcome;
+        }
         Box::pin(check_not_erased(call, id, Advice::RepeatCommit)).await?;
-    }
+        if worker.epoch_began() == epoch {
+            break outcome;
+        }
+    };
     let is_aborted = outcome.as_ref().is_err_and(|error| error.cause.code == Code::NoSuchTransaction);
     if is_aborted && Box::pin(was_restored(call, id, Advice::RepeatCommit)).await? { Ok(()) } else { outcome }
 }
@@ -53,6 +60,18 @@ async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) ->
 /// A client that is told again that a transaction has committed counts on its writes, so a restore must not have erased them.
 async fn check_not_erased(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<()> {
     is_committed(call.worker().confirm_commit(&inquiry_about(call, id)).await?, if_pending).map(drop)
+}
+
+/// Every advice to run a transaction again passes here, since it says that the ID has not committed.
+pub(crate) async fn confirm_rerun(call: &Call<'_>, error: waybill_router::Error) -> waybill_router::Error {
+    let Ok(id) = call.options.transaction(call.name) else { return error };
+    match call.worker().check_not_put_back(id).await {
+        Ok(()) => error,
+        Err(cause) => {
+            let advice = if call.name == "commitTransaction" { Advice::RepeatCommit } else { Advice::None };
+            waybill_router::Error { cause, advice }
+        }
+    }
 }
 
 fn inquiry_about(call: &Call<'_>, id: TransactionId) -> Inquiry {
@@ -105,13 +124,22 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let inquiry = Inquiry { given, sought: Sought::TransactionOrWrite, user: whose, may_ask_of_others, ran_here };
     let is_in_session = call.options.given_session == Some(given.session);
     let asker = Asker { owner: call.connection.owner(), is_in_session, settles };
-    let here = if named.is_some() {
-        Box::pin(worker.status_as_asked(asker, id, token)).await
-    } else {
-        Box::pin(worker.status_for(asker, &inquiry, token)).await
+    let here = loop {
+        let epoch = worker.epoch_began();
+        let here = if named.is_some() {
+            Box::pin(worker.status_as_asked(asker, id, token.clone())).await
+        } else {
+            Box::pin(worker.status_for(asker, &inquiry, token.clone())).await
+        };
+        if here != Ok(Status::Committed) {
+            break here;
+        }
+        let confirmed = Box::pin(worker.confirm_commit(&inquiry)).await?;
+        if worker.epoch_began() == epoch {
+            break Ok(confirmed);
+        }
     };
     let status = match here {
-        Ok(Status::Committed) => Box::pin(worker.confirm_commit(&inquiry)).await?,
         Ok(here @ (Status::Aborted | Status::Unsettled)) => match Box::pin(worker.restored_status(&inquiry)).await? {
             Status::Aborted => here,
             restored => restored,

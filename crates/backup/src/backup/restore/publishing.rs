@@ -92,8 +92,7 @@ impl<'a> Publishing<'a> {
         let closes = self.plan.manifest.collections.len() > 1 || !displaced.is_empty();
         // An earlier run that has opened anything had marked the commits of all that it closed.
         let is_first = self.opened == 0;
-        let is_unmarked =
-            |it: &&Definition| !it.is_placeholder() && !it.is_view() && (is_first || !it.is_closed());
+        let is_unmarked = |it: &&Definition| !it.is_placeholder() && !it.is_view() && (is_first || !it.is_closed());
         let over_collections = views.iter().filter(|it| replaces && before.get(it).is_some_and(|it| !it.is_view()));
         let names = Vec::from_iter(left.iter().map(|(_, real)| real).chain(over_collections).filter(|_| closes));
         self.close(&names, left.iter().map(|(part, _)| part.name.clone()).collect())?;
