@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from bson import MinKey
 from harness import eventually, fails, ids, status, transaction_id
+from pymongo.errors import OperationFailure
 from test_identity import by_hand, members
 from test_restored_outcomes import OUTCOME_UNKNOWN
 from test_runbooks import accept_loss, laid_out, losing, move, own  # noqa: F401
@@ -174,3 +175,49 @@ def test_only_the_transactions_between_the_backup_and_the_loss_become_unknown(ow
         for identity in halved:
             with fails(OUTCOME_UNKNOWN):
                 status(client, identity)
+
+
+def test_a_repair_calls_a_transaction_committed_only_while_it_is_whole(own, tmp_path):
+    cluster, client = own
+    shipments, invoices = (laid_out(client, name, "_id", ["g0", "g1"]) for name in ("shipments", "invoices"))
+
+    def ship(shipment, invoice):
+        pairs = (shipments, shipment), (invoices, invoice)
+        identity = commit_alone(client, lambda it: [collection.insert_one({"_id": id}, session=it) for collection, id in pairs])
+        assert all(collection.find_one({"_id": id}) for collection, id in pairs)
+        return identity
+
+    def statuses():
+        with cluster.router(1) as other:
+            found = [[status_or_unknown(router, it) for it in identities] for router in (client, other)]
+        assert found[0] == found[1]
+        return found[0]
+
+    identities = [ship(11, 11), ship(2, 12)]
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "monday")
+    identities += [ship(13, 13), ship(4, 14)]
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "tuesday")
+    with losing(cluster, client, "g1"):
+        repair(cluster, tmp_path / "monday", "--collection", shipments.full_name)
+        assert statuses() == ["unknown"] * 4
+        for day in "monday", "tuesday":
+            repair(cluster, tmp_path / day)
+            assert statuses() == ["committed"] * 2 + ["unknown"] * 2
+        waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "tuesday", "--drop")
+        assert statuses() == ["committed"] * 4
+
+
+def commit_alone(client, work):
+    """In a session that is not used again, so that its router remembers it."""
+    with client.start_session() as session:
+        session.with_transaction(work)
+        session._server_session.mark_dirty()
+        return transaction_id(session)
+
+
+def status_or_unknown(client, identity):
+    try:
+        return status(client, identity)
+    except OperationFailure as error:
+        assert error.code == OUTCOME_UNKNOWN
+        return "unknown"

@@ -272,10 +272,10 @@ def test_a_restore_that_was_given_up_is_not_carried_on(own, client, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("moment", "harm"), [("insert", "a part loses its index"), ("insert", "a part is dropped"), ("collMod", "one in place is replaced")]
+    ("moment", "harm"), [("insert", "a part loses its index"), ("insert", "a part is dropped"), ("restoreBalancer", "one in place is replaced")]
 )
 def test_a_restore_compares_its_result_with_the_backup(own, client, tmp_path, moment, harm):
-    client.shop.a.create_index("at", **{"expireAfterSeconds": 60} if moment == "collMod" else {})
+    client.shop.a.create_index("at", **{"expireAfterSeconds": 60} if moment == "restoreBalancer" else {})
     client.shop.a.insert_one({})
     waybill("backup", "--uri", own.uri, "--out", tmp_path)
     with relay(own, lambda name, *_: name == moment and HARMS[harm](client) and False) as uri:

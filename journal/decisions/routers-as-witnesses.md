@@ -13,7 +13,7 @@ those and its unclaimed writes, and then says so in its document, or deletes tha
 |---|---|
 | Every router has reported | As before: always, or in a blind bucket once a claim replica shows it to be new |
 | One has not | It is known to be a transaction's, or is no lower than one that its session has asked to commit since |
-| One has not, and the bucket is blind | It is higher than one that its session has asked to commit since |
+| One has not, and the bucket is blind | Never, until an operator runs `forgetUnknownOutcomes` |
 
 A cluster that has had format 30 counts as having a silent router, since those did not register.
 
@@ -45,4 +45,4 @@ The arguments for the other known wrong statuses were read again, with routers r
 | A write takes a transaction's number while three claim replicas are down | Both routers may be well. Asking the others would make a write wait for any that is dead. |
 | Format 29's lost refusal; a machine restored with its memory | The evidence was a node's, and no router of this format ever had it. |
 
-In a blind bucket with a silent router, a client that sends a whole old transaction again, commit and all, makes its later numbers look new. It cannot be told from a new session.
+In a blind bucket with a silent router, a client that sends a whole old transaction again, commit and all, cannot be told from a new session. At first that [made its later numbers look new](../bugs/lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md).

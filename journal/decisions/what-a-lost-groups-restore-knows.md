@@ -18,6 +18,7 @@ These were weighed by reading the code. Only the last was built, and nothing was
 
 The first version began the histories while the successor was joining, and 14 of the router's tests hung. A history begins only once earlier prepared transactions are settled, and those can wait for
 a second loss to be accepted. So `addShard` does it last, and waits for at most 10 s. If a history begins later than that, the restore says that deletions may be missing.
+That [missed the successor's first deletions](../bugs/backups/bug-lost_group_restore_undoes_deletions_made_as_the_loss_is_accepted.md), so it is now part of joining, with the same limit.
 
 A change of shard key is a deletion and an insert in one transaction. So a transaction's deletion from before a loss proves nothing: its insert may have been lost.
 
