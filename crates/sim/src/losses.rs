@@ -102,6 +102,10 @@ fn play(seed: u64) -> Result<(), Violation> {
         let pause = run.dice.span(millis(1)..=seconds(2));
         run.world.run_for(pause)?;
     }
+    if run.groups == 1 && !dead.is_empty() {
+        run.check_nothing_is_new()?;
+        run.insist(0, ADMIN, doc! {"forgetUnknownOutcomes": 1})?;
+    }
     run.check_new_work()
 }
 
@@ -211,6 +215,16 @@ impl Run {
     fn check_status(&mut self, router: usize, job: &Job) -> Result<(), Violation> {
         let is_aborted = self.is_called_aborted(router, &job.session, 1)?;
         ensure!(!is_aborted, Promise::SettledStatus, "{} was acknowledged, and is called aborted", job.statement());
+        Ok(())
+    }
+
+    /// With no claim replica left and a router silent, a commit may be the replay of one that had a later number after it.
+    fn check_nothing_is_new(&mut self) -> Result<(), Violation> {
+        self.world.run_for(seconds(2))?;
+        let job = self.commit(true, 0)?;
+        self.world.run_for(seconds(1))?;
+        let is_aborted = self.is_called_aborted(0, &job.session, 2)?;
+        ensure!(!is_aborted, Promise::SettledStatus, "a number that may have committed is called aborted");
         Ok(())
     }
 

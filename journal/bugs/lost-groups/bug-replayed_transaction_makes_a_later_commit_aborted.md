@@ -12,5 +12,6 @@
 
 **Cost.** In such a cluster, every ID that has not committed is `OutcomeUnknown`, with no end. So `forgetUnknownOutcomes`, an operator's word that nobody will ask about earlier transactions, now covers the latest loss too.
 `after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_aborted` asserted the inference, and now asserts unknown.
+So did the simulator's `losses`, in a history that the cluster cannot tell from the script's. It now asserts unknown before that command, and `aborted` after.
 
 **Test.** `a_replayed_commit_shows_no_later_number_to_be_new_until_an_operator_says_so`, in `crates/router/tests/router/witnesses.rs`.
