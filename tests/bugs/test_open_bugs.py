@@ -55,7 +55,8 @@ def open_bugs(are_certain):
 
 
 def fixed_bugs():
-    return [bug for bug in Bug.all() if not bug.is_open and bug.kind in KINDS_OF_ANSWERS and not bug.notes & {"timing", "slow"}]
+    fixed = [bug for bug in Bug.all() if not bug.is_open and not bug.notes & {"timing", "slow"}]
+    return [bug for bug in fixed if bug.kind in KINDS_OF_ANSWERS or "kept" in bug.notes]
 
 
 @pytest.mark.timeout(STAGINGS_MAX * SECONDS_EACH + 120)
