@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
@@ -351,7 +351,8 @@ impl Client {
         documents: &[RawDocumentBuf],
     ) -> Result<Vec<(usize, Refusal)>> {
         self.writes += 1;
-        if self.has_retryable_writes()? {
+        let is_retryable = self.has_retryable_writes()?;
+        if is_retryable {
             command.append(cstr!("txnNumber"), self.writes);
         }
         let mut patience = Patience::default();
@@ -363,6 +364,9 @@ impl Client {
                 Err(error) => Some(code_of(error)),
             };
             match failure {
+                Some(_) if !is_retryable => {
+                    bail!("a write was cut short, and a server that stands alone cannot tell a repeat of it")
+                }
                 Some(code) if patience.waits_out(code) => self.renew_permit()?,
                 _ => return refusals,
             }
