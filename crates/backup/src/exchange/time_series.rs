@@ -9,8 +9,8 @@ use super::load::{copy, drop_unlisted_indexes, shard};
 use crate::client::{Client, code_of, may_pass};
 use crate::definition::{Definition, NAMESPACE_EXISTS};
 
-/// The server is too old for `$out` to write a time series, or that is sharded.
-const OUT_UNSUPPORTED: [i32; 3] = [166, 17017, 28769];
+/// The server is too old for `$out` to write a time series, or that is sharded, or has renamed its first index.
+const OUT_UNSUPPORTED: [i32; 5] = [85, 86, 166, 17017, 28769];
 const CREATIONS_MAX: usize = 100;
 
 /// The old collection may have gone, so this stand-in must be kept.
