@@ -11,6 +11,8 @@ use waybill_protocol::RESTORING_OPTION;
 use crate::client::{ADMIN, Client, code_of, documents};
 
 pub(crate) const LIFETIME: &str = "expireAfterSeconds";
+/// Begins the name of a collection in which `$out` gathers its results.
+pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
@@ -127,6 +129,12 @@ impl Definition {
         client.change(&self.database, &self.creation())
     }
 
+    /// A time series begins with one, which may since have been dropped, or replaced.
+    pub(crate) fn create_without_indexes(&self, client: &mut Client) -> Result<()> {
+        self.create(client)?;
+        if self.is_time_series() { self.drop_secondary_indexes(client) } else { Ok(()) }
+    }
+
     pub(crate) fn creation(&self) -> RawDocumentBuf {
         let mut command = rawdoc! {"create": self.name.as_str()};
         self.options.iter().flatten().for_each(|(name, value)| command.append(name, value));
@@ -190,7 +198,10 @@ impl Definition {
 
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
     pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
-        self.shard(client)?;
+        self.shard(client).and_then(|()| self.drop_secondary_indexes(client))
+    }
+
+    fn drop_secondary_indexes(&self, client: &mut Client) -> Result<()> {
         let indexes = client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?;
         Self { indexes, ..Self::default() }.secondary_indexes().try_for_each(|index| self.drop_index(client, index))
     }

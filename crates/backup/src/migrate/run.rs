@@ -39,6 +39,8 @@ pub(super) struct Migration<'a> {
     scan: Option<(String, Cursor)>,
     /// About how many documents the source had when this run began.
     documents: u64,
+    /// Those whose changes this run has found stuck. If that happens twice, stale documents are not the cause.
+    copied_again: BTreeSet<String>,
     aligned_at: Instant,
     reported_at: Instant,
 }
@@ -63,6 +65,7 @@ impl<'a> Migration<'a> {
             outlines: Outlines::new(),
             scan: None,
             documents: 0,
+            copied_again: BTreeSet::new(),
             aligned_at: now,
             reported_at: now,
         };
@@ -122,10 +125,23 @@ impl<'a> Migration<'a> {
             ids.entry(namespace.clone()).or_default().extend(carried.unsettled.drain(..).map(|(id, _)| id.0));
         }
         self.mirror(ids)?;
+        self.copy_again_if_stuck()?;
         self.check_unsettled(UNSETTLED_MAX)?;
         self.file.state.token = Some(Exact(self.stream.token().clone()));
         self.file.save()?;
         self.report()
+    }
+
+    /// Documents may be waiting for unique keys that only far later events would free. A fresh copy has no stale holders.
+    fn copy_again_if_stuck(&mut self) -> Result<()> {
+        let count_before = self.copied_again.len();
+        for (namespace, carried) in &mut self.file.state.collections {
+            if carried.unsettled.len() > UNSETTLED_MAX && self.copied_again.insert(namespace.clone()) {
+                eprintln!("warning: {namespace} is copied again, since the target refuses many of its changes.");
+                *carried = Carried::default();
+            }
+        }
+        if self.copied_again.len() > count_before { self.align().map(drop) } else { Ok(()) }
     }
 
     fn align(&mut self) -> Result<Vec<String>> {

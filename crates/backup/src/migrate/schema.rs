@@ -7,8 +7,8 @@ use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, field};
 
 use super::state::{Carried, Exact, StateFile};
-use super::survey::{obstacle, zones_to_carry};
-use crate::client::{Client, code_of};
+use super::survey::{obstacle, rehearse, zones_to_carry};
+use crate::client::{Client, code_of, may_pass};
 use crate::definition::{Definition, LIFETIME, without};
 use crate::key_zones::ZoneRanges;
 
@@ -44,6 +44,13 @@ pub(super) fn align(
             named(namespace).drop(target)?;
         }
         file.state.collections.remove(namespace);
+    }
+    // All of them first, since whether a view can be made depends on the others.
+    for definition in wanted {
+        let (namespace, identity) = (definition.namespace(), Some(identity(definition, zones)?));
+        if file.state.collections.get(&namespace).is_some_and(|known| known.identity != identity) {
+            definition.drop_if_view(target)?;
+        }
     }
     let mut waiting = Vec::new();
     for definition in wanted {
@@ -82,7 +89,7 @@ fn align_one(
     let zone_ranges = zones_to_carry(wanted, zones, target)?;
     record(file, &namespace, |carried| *carried = Carried::default())?;
     wanted.drop(target)?;
-    wanted.create(target)?;
+    wanted.create_without_indexes(target)?;
     wanted.set_zone_ranges(target, zone_ranges)?;
     create_indexes(file, wanted, target)?;
     wanted.shard(target)?;
@@ -111,6 +118,22 @@ fn alter(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Resu
         change_options(wanted, &known.options.0, &options, target)?;
         note_options(file, wanted, target)?;
     }
+    match change_indexes(file, wanted, target) {
+        // An empty collection would take them, so the fault lies in stale documents, or in an index that must stay.
+        Err(error) if is_lasting_refusal(&error) && rehearse(wanted, target)?.is_empty() => {
+            eprintln!("warning: {} is copied again, since {error:#}", wanted.namespace());
+            Ok(None)
+        }
+        outcome => outcome,
+    }
+}
+
+fn is_lasting_refusal(error: &anyhow::Error) -> bool {
+    let is_about_the_target = |code| [Code::OutOfDiskSpace.0, Code::Unauthorized.0].contains(&code);
+    !may_pass(code_of(error)) && !code_of(error).is_some_and(is_about_the_target)
+}
+
+fn change_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<Option<Vec<String>>> {
     let has_dropped_all = drop_indexes(file, wanted, target)?;
     let waiting = create_indexes(file, wanted, target)?;
     if has_dropped_all {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MigrateArgs;
 use crate::client::{Client, code_of};
-use crate::definition::{Definition, ShardKeys, list_databases, list_names, without};
+use crate::definition::{Definition, OUT_STAGING, ShardKeys, list_databases, list_names, without};
 use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 
 pub(super) const SCRATCH: &str = "waybill-migrate";
@@ -47,7 +47,8 @@ impl Selection {
 
     pub(super) fn includes(&self, it: &Definition) -> bool {
         !NEVER_CARRIED.contains(&it.database.as_str())
-            && !it.name.starts_with("system.")
+            && !["system.", OUT_STAGING].iter().any(|prefix| it.name.starts_with(prefix))
+            && !it.options.get_bool("temp").unwrap_or(false)
             && (self.collection.is_empty() || self.collection.iter().any(|choice| names(choice, it)))
             && !self.excludes(it)
     }
@@ -164,7 +165,8 @@ pub(super) fn zones_to_carry<'a>(
     Ok(ranges)
 }
 
-fn rehearse(definition: &Definition, target: &mut Client) -> Result<Vec<String>> {
+/// What the target refuses of it, even for an empty collection.
+pub(super) fn rehearse(definition: &Definition, target: &mut Client) -> Result<Vec<String>> {
     let (namespace, trial) = (definition.namespace(), in_scratch(definition));
     let refusal = |what: &str, outcome: Result<()>| match outcome {
         Err(error) if code_of(&error).is_some() => Ok(Some(format!("{what}: {error}"))),
@@ -172,7 +174,7 @@ fn rehearse(definition: &Definition, target: &mut Client) -> Result<Vec<String>>
     };
     if let Some(obstacle) = obstacle(definition) {
         return Ok(vec![format!("{namespace}: {obstacle}")]);
-    } else if let Some(problem) = refusal(&namespace, trial.create(target))? {
+    } else if let Some(problem) = refusal(&namespace, trial.create_without_indexes(target))? {
         return Ok(vec![problem]);
     }
     let mut problems = Vec::new();

@@ -16,10 +16,8 @@ use super::moment::RestorePoint;
 use super::stream::{collection_of, time_of};
 use crate::backup::snapshot::{Listed, Listing};
 use crate::client::documents;
-use crate::definition::without;
+use crate::definition::{OUT_STAGING, without};
 
-/// With an ObjectId, the name of the collection that a `$out` fills.
-const TEMPORARY: &str = "tmp.agg_out.";
 /// A capped collection and a time series make these for themselves.
 const UNLISTED_INDEXES: [&str; 2] = [Cap::INDEX, "$time"];
 
@@ -168,7 +166,7 @@ impl Catalog<'_> {
 
 /// All that tells such a collection in the events of format 30.
 fn is_named_by_out(name: &str) -> bool {
-    name.strip_prefix(TEMPORARY).is_some_and(|id| ObjectId::parse_str(id).is_ok())
+    name.strip_prefix(OUT_STAGING).is_some_and(|id| ObjectId::parse_str(id).is_ok())
 }
 
 fn name_in(event: &RawDocument, place: &str) -> Option<Name> {
