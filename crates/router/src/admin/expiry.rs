@@ -29,7 +29,7 @@ use super::{Admin, Chore};
 use crate::error::{Cause, Fault, is_transient};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan, shared};
-use crate::runtime::lock;
+use crate::runtime::{Harms, lock};
 
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -53,16 +53,17 @@ const PASSES_AT_ONCE: usize = 64;
 
 /// After a pass that failed on some document, which the next would meet again.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
-/// After one that seems to have stopped a primary.
-const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The collections that this router is leaving alone: each until a time, or until its entry has a later revision.
 #[derive(Default)]
-pub(crate) struct StoppedExpiry(Mutex<BTreeMap<CollectionId, (Instant, u64)>>);
+pub(crate) struct StoppedExpiry {
+    until: Mutex<BTreeMap<CollectionId, (Instant, u64)>>,
+    harms: Mutex<Harms<CollectionId>>,
+}
 
 impl StoppedExpiry {
     fn includes(&self, entry: &CollectionEntry, now: Instant) -> bool {
-        let mut stopped = lock(&self.0);
+        let mut stopped = lock(&self.until);
         stopped.retain(|_, (until, _)| now < *until);
         stopped.get(&entry.id).is_some_and(|&(_, revision)| entry.revision <= revision)
     }
@@ -70,13 +71,13 @@ impl StoppedExpiry {
     fn note_failure(&self, entry: &CollectionEntry, cause: &Cause, now: Instant) {
         let rest = match cause.code {
             code if is_transient(code) || code == Code::OutOfDiskSpace => return,
-            Code::RequestStoppedPrimary => REST_AFTER_HARM,
+            Code::RequestStoppedPrimary => lock(&self.harms).rest_after_another(entry.id, now, REST_AFTER_FAILURE),
             _ => REST_AFTER_FAILURE,
         };
         // The message may quote a document.
         let (namespace, code, rest_s) = (&entry.namespace, cause.code.name(), rest.as_secs());
         tracing::error!(namespace, code, rest_s, "expiry cannot finish a document, and has stopped for now");
-        lock(&self.0).insert(entry.id, (now + rest, entry.revision));
+        lock(&self.until).insert(entry.id, (now + rest, entry.revision));
     }
 }
 

@@ -23,6 +23,7 @@ use super::plan::Outlook;
 use super::{Balancer, Chore};
 use crate::ddl::{Survey, is_carried};
 use crate::error::{Cause, is_outage};
+use crate::runtime::Harms;
 
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
@@ -42,8 +43,6 @@ const JOINING_FOR: u32 = 10;
 const PROVISIONAL_FOR: u32 = 120;
 const SURVEY_TIME_MIN: Duration = Duration::from_millis(500);
 const REST_AFTER_FAILURE: u32 = 3;
-/// After a job that seems to have stopped a primary.
-const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
 /// A collection with less than this in each group makes light jobs.
 const SMALL_BYTES: u64 = 256 << 10;
 
@@ -52,6 +51,7 @@ struct Memory {
     /// Since when this router has been the balancer.
     in_charge_since: Option<Instant>,
     loads: Loads,
+    harms: Harms<Subject>,
     uneven_since: BTreeMap<CollectionId, Instant>,
     /// Of the collections that are provisional, or have a shard key announced.
     unsettled_since: BTreeMap<CollectionId, Instant>,
@@ -456,15 +456,15 @@ impl Rounds {
             let rest = match outcome.map_err(|cause| cause.code) {
                 Ok(()) => Duration::ZERO,
                 Err(code) if code == Code::Interrupted || is_outage(code) => period / HURRY,
-                Err(Code::RequestStoppedPrimary) => REST_AFTER_HARM,
+                Err(Code::RequestStoppedPrimary) => {
+                    this.memory.borrow_mut().harms.rest_after_another(subject.whole(), now, period)
+                }
                 // A move that can never finish, as when its recipient's disks are full, must not be copied without end.
                 Err(_) => REST_AFTER_FAILURE * (period + (now - began).min(20 * period)),
             };
             jobs.end(subject);
             jobs.rest(subject, now + rest);
-            if let Subject::Move(collection, _) = subject {
-                jobs.rest(Subject::Collection(collection), now + rest);
-            }
+            jobs.rest(subject.whole(), now + rest);
         });
         true
     }

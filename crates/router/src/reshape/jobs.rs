@@ -20,6 +20,13 @@ pub(super) enum Subject {
     DatabaseDrop(i64),
 }
 
+impl Subject {
+    /// What rests when this does.
+    pub(super) fn whole(self) -> Self {
+        if let Self::Move(collection, _) = self { Self::Collection(collection) } else { self }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Jobs {
     running: BTreeMap<Subject, Vec<GroupId>>,

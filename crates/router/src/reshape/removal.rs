@@ -200,7 +200,10 @@ impl Balancer {
             return Ok(());
         }
         let (from, to) = (GroupEntry::name_of(donor), GroupEntry::name_of(recipient));
-        let failure = format!("from {from} to {to}: {:.FAILURE_CHARS_MAX$}", cause.message);
+        let mut failure = format!("from {from} to {to}: {:.FAILURE_CHARS_MAX$}", cause.message);
+        if cause.code == Code::RequestStoppedPrimary {
+            failure += ". The balancer rests four times as long after each such failure, from seconds up to a day";
+        }
         if let Some(route) = self.load_route(&moved.namespace).await?
             && (route.entry().id, &route.entry().stage) == (moved.id, &Stage::Ready)
             && route.entry().moves.failure.as_ref() != Some(&failure)
