@@ -82,6 +82,13 @@ struct Leeway {
     is_held: bool,
 }
 
+/// What a round went by.
+struct Round {
+    census: Census,
+    /// The places there of the collections in draining groups that it had no room to move.
+    waiting: Vec<usize>,
+}
+
 impl Balancer {
     /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes a rename's note, or some group's word.
     async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
@@ -104,22 +111,43 @@ impl Balancer {
             let job_ended = balancer.jobs.borrow_mut().set_alarm();
             let round =
                 balancer.round().await.inspect_err(|cause| tracing::debug!(%cause, "a round of the balancer failed"));
-            let (now, holdings) = (worker.now().instant, round.unwrap_or(0));
+            let round = round.ok().flatten();
+            let holdings = round.as_ref().map_or(0, |it| it.census.entries.len() + it.census.holdings.all().count());
+            let (now, rest) = (worker.now().instant, (REST_MIN + REST_PER_HOLDING * holdings as u32).min(4 * period));
             let is_idle = balancer.jobs.borrow_mut().have_been_idle(now, period);
-            worker.sleep((REST_MIN + REST_PER_HOLDING * holdings).min(4 * period)).await;
+            if let Some(round) = round.filter(|round| !round.waiting.is_empty()) {
+                worker.until(now + rest, pin!(balancer.go_on_draining(&round))).await;
+            }
+            worker.sleep(rest.saturating_sub(worker.now().instant - now)).await;
             worker.until(now + if is_idle { period } else { period / HURRY }, pin!(job_ended)).await;
         }
     }
 }
 
 impl Rounds {
-    /// Returns how many entries and holdings it went through.
-    async fn round(&self) -> Result<u32, Cause> {
+    /// Rounds grow costlier with the catalog, so a drain that waited for one after every few moves would take quadratic time.
+    async fn go_on_draining(&self, Round { census, waiting }: &Round) -> Result<(), Cause> {
+        for entry in waiting.iter().map(|&place| &census.entries[place]) {
+            while !self.has_room_for_light_move(entry) {
+                let job_ended = self.jobs.borrow_mut().set_alarm();
+                job_ended.await.ok();
+            }
+            self.consider_moves(census, entry)?;
+        }
+        Ok(())
+    }
+
+    fn has_room_for_light_move(&self, entry: &CollectionEntry) -> bool {
+        self.jobs.borrow().has_room_in(entry.layout.ranges[0].group, true, Subject::Collection(entry.id))
+    }
+
+    /// `None` if another router is the balancer.
+    async fn round(&self) -> Result<Option<Round>, Cause> {
         let worker = &self.worker;
         if !worker.is_first_router().await? {
             let mut memory = self.memory.borrow_mut();
             (memory.loads, memory.in_charge_since) = (Loads::default(), None);
-            return Ok(0);
+            return Ok(None);
         }
         self.memory.borrow_mut().in_charge_since.get_or_insert(worker.now().instant);
         // Before the census, which fails while a group that holds a dropped collection is down.
@@ -143,13 +171,14 @@ impl Rounds {
                 self.start(Subject::Group(id), async move |this| this.worker.finish_removal(id).await);
             }
         }
-        for entry in &census.entries {
+        let (staying, mut waiting) = (census.staying(), Vec::new());
+        for (place, entry) in census.entries.iter().enumerate() {
             let subject = Subject::Collection(entry.id);
             // No range is handed over during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);
             entry.moves.running.iter().for_each(|running| self.tend_move(&census, entry, running));
             if entry.stage == Stage::Provisional {
-                let is_leaving = !census.staying().contains(&entry.layout.ranges[0].group);
+                let is_leaving = !staying.contains(&entry.layout.ranges[0].group);
                 worker.tend_provisional(entry, is_leaving || self.has_been_unsettled_for(entry, PROVISIONAL_FOR));
             } else if entry.stage != Stage::Ready {
                 let namespace = entry.namespace.clone();
@@ -161,15 +190,17 @@ impl Rounds {
                 self.start(subject, async move |this| this.worker.tell_rules(&entry).await);
             } else if let Some(coming) = self.overdue_key(entry) {
                 self.start_on(entry, async move |this, entry| this.worker.resume_sharding(&entry, &coming).await);
-            } else if !settings.stopped
-                && !entry.is_balancing_off
-                && census.is_current(entry)
-                && !self.consider_moves(&census, entry)?
-            {
-                self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
+            } else if !settings.stopped && !entry.is_balancing_off && census.is_current(entry) {
+                if !self.has_room_for_light_move(entry) && entry.layout.groups().iter().any(|it| !staying.contains(it))
+                {
+                    waiting.push(place);
+                }
+                if !self.consider_moves(&census, entry)? {
+                    self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
+                }
             }
         }
-        Ok((census.entries.len() + census.holdings.all().count()) as u32)
+        Ok(Some(Round { census, waiting }))
     }
 
     fn remember(&self, census: &Census) {
