@@ -7,7 +7,7 @@
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{Document, request};
+use waybill_protocol::{Document, GroupId, request};
 
 use super::global::Builder;
 use super::{Ddl, unfinished};
@@ -42,16 +42,7 @@ impl Operation {
         let group = group.to_owned();
         self.change(zone, async move |worker, zone| {
             check_name(zone)?;
-            let groups = worker.load_groups().await?;
-            let id = named(&groups, &group)?.id;
-            let is_last = groups.iter().filter(|it| it.key_zones.contains(zone)).map(|it| it.id).eq([id]);
-            let uses_it = |entry: &&CollectionEntry| entry.zone_ranges.iter().any(|range| range.zone == zone);
-            if is_last && let Some(user) = worker.list_entries(None).await?.iter().find(uses_it) {
-                let message = format!("{group} is the last group in zone {zone}, which {} uses", user.namespace);
-                return Err(Cause::new(Code::ZoneStillInUse, message));
-            }
-            let remove = rawdoc! { "$pull": { "key_zones": zone } };
-            worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, remove).await?;
+            let id = worker.leave_key_zone(&group, zone).await?;
             worker.call_off_all(&|running| running.recipient == id).await.map_err(unfinished)
         })
         .await
@@ -110,6 +101,27 @@ impl Operation {
 }
 
 impl Ddl {
+    async fn leave_key_zone(&self, name: &str, zone: &str) -> Result<GroupId, Cause> {
+        let (in_zone, leave) = (rawdoc! { "key_zones": zone }, rawdoc! { "$pull": { "key_zones": zone } });
+        loop {
+            let groups = self.load_groups().await?;
+            let GroupEntry { id, key_zones, .. } = named(&groups, name)?;
+            if !key_zones.contains(zone) {
+                return Ok(*id);
+            }
+            let uses_it = |entry: &&CollectionEntry| entry.zone_ranges.iter().any(|range| range.zone == zone);
+            if let Some(staying) = groups.iter().find(|other| other.id != *id && other.key_zones.contains(zone)) {
+                self.leave_if_other_stays(*id, staying.id, &in_zone, leave.clone()).await?;
+            } else if let Some(user) = self.list_entries(None).await?.iter().find(uses_it) {
+                let message = format!("{name} is the last group in zone {zone}, which {} uses", user.namespace);
+                return Err(Cause::new(Code::ZoneStillInUse, message));
+            } else {
+                self.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, leave.clone())
+                    .await?;
+            }
+        }
+    }
+
     pub(super) async fn count_key_zones(&self, group: &GroupEntry) -> Result<(), Cause> {
         match group.key_zones_ever.len() {
             0 => Ok(()),

@@ -16,6 +16,7 @@ mod groups;
 mod in_transaction;
 mod indexes;
 mod key_zones;
+mod leaving;
 mod lost_ranges;
 mod merge;
 mod migration;

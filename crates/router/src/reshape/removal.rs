@@ -22,8 +22,6 @@ const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// How long a cursor that still reads the group can hold up its removal. It can read on until the nodes are stopped.
 const READERS_TIME_MAX: Duration = Duration::from_secs(20);
 const CLOSE_PAUSE: Duration = Duration::from_millis(100);
-/// Two removals can cancel each other's claims, so each tries again after a random pause.
-const RIVAL_PAUSE_MILLIS_MAX: u64 = 100;
 const FAILURE_CHARS_MAX: usize = 500;
 
 #[derive(Clone, Debug)]
@@ -132,10 +130,11 @@ impl Balancer {
                     format!("cannot remove {name}: it is the last shard, so its data would have nowhere to go");
                 return Err(Cause::new(Code::IllegalOperation, message));
             };
-            if self.drain_if_other_stays(group, staying.id).await? {
+            let active = rawdoc! { "standing": Standing::Active.name() };
+            let drain = rawdoc! { "$set": { "standing": Standing::Draining.name() } };
+            if self.leave_if_other_stays(group, staying.id, &active, drain).await? {
                 return Ok(RemovalState::Started);
             }
-            self.sleep(Duration::from_millis(self.random() % RIVAL_PAUSE_MILLIS_MAX)).await;
         }
     }
 
@@ -154,20 +153,6 @@ impl Balancer {
             }
         }
         Ok(())
-    }
-
-    /// Other routers may be removing other groups. Each claims its own, cancels any claim on the one that is to stay, and
-    /// drains only if its own claim has survived. So the group that the latest of them relies on does stay. A claim
-    /// binds nobody, so it does no harm if its router dies.
-    async fn drain_if_other_stays(&self, group: GroupId, staying: GroupId) -> Result<bool, Cause> {
-        let update = |filter, update| self.replace_in_catalog(SystemCollection::Groups, filter, update);
-        let active = |group: GroupId| rawdoc! { "_id": i64::from(group.0), "standing": Standing::Active.name() };
-        let claim = self.random() as i64;
-        let claimed = rawdoc! { "_id": i64::from(group.0), "claim": claim };
-        let drain = rawdoc! { "$set": { "standing": Standing::Draining.name() }, "$unset": { "claim": 1 } };
-        Ok(update(active(group), rawdoc! { "$set": { "claim": claim } }).await?
-            && update(active(staying), rawdoc! { "$unset": { "claim": 1 } }).await?
-            && update(claimed, drain).await?)
     }
 
     async fn removal(&self, group: GroupId, state: RemovalState) -> Result<Removal, Cause> {
