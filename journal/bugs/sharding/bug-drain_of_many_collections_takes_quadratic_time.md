@@ -10,4 +10,4 @@
 
 **Fix.** During that rest, the end of each small move out of a draining group starts the next, by the round's census. Each move still reads its entry, the groups and the balancer's switch afresh. `stopShardDraining` may take up to four seconds longer to stop small moves.
 
-**Test.** The script, which depends on timing.
+**Test.** The script, which depends on timing. It now gives 3 ms for each among 300, and 6 ms among 6,000.

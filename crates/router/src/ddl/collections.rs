@@ -294,9 +294,14 @@ impl Ddl {
     /// For the last step of a change, whose groups have no copy of the entry yet.
     pub(super) async fn store_and_share(&self, next: &CollectionEntry) -> Result<(), Cause> {
         if self.store_entry(next).await? && next.is_served() {
-            self.call_each(&next.layout.groups(), |_| next.install()).detach();
+            self.share(next);
         }
         Ok(())
+    }
+
+    /// Routers go by the groups' copies while the catalog elects.
+    pub(super) fn share(&self, entry: &CollectionEntry) {
+        self.call_each(&entry.layout.groups(), |_| entry.install()).detach();
     }
 
     /// Comes before a client is shown the entry's options or indexes, or is told anything that rests on them.

@@ -225,6 +225,8 @@ impl Ddl {
                 now = if failure.is_none() { now.finish_indexes(build) } else { now.without_indexes(build) };
                 if !self.store_entry(&now).await? {
                     continue;
+                } else if failure.is_none() {
+                    self.share(&now);
                 }
             }
             if build.iter().any(|&index| now.spec_of(index).is_some()) {
