@@ -100,3 +100,10 @@ def test_a_part_ends_once_the_restore_has_and_joins_the_next(own, client, restor
         if not is_repeat:
             with started(*second) as again:
                 assert again.wait(60) == 0 and "has finished" in finish(again)
+
+
+def test_an_import_replaces_no_closed_name(own, client, tmp_path_factory, restore):
+    stop_while_publishing(own, *restore)
+    file = tmp_path_factory.mktemp("import") / "b.json"
+    file.write_text("{}")
+    assert "is being restored" in waybill("import", "--uri", own.uri, "--from", file, "--db", "shop", "--drop", succeeds=False)

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join;
-use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standing, check_namespace, database_of};
+use waybill_catalog::{
+    Arrival, CollectionEntry, Departure, Route, STAGING_DATABASE, Stage, Standing, check_namespace, database_of,
+};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Timestamp};
 
@@ -69,7 +71,8 @@ impl Ddl {
             }
             let replaced = Some(target).filter(|target| !matches!(target.stage, Stage::Dropped | Stage::Provisional));
             // The restore would replace whatever had come to a closed name, and would not open what had left one.
-            if let Some(closed) = replaced.into_iter().chain([source]).find(|it| it.is_restoring() && !self.is_tool()) {
+            let is_restore = self.is_tool() && database_of(from) == STAGING_DATABASE;
+            if let Some(closed) = replaced.into_iter().chain([source]).find(|it| it.is_restoring() && !is_restore) {
                 let message = format!("{} is being restored, and cannot be renamed or replaced", closed.namespace);
                 return Err(Cause::new(Code::ConflictingOperationInProgress, message));
             }
