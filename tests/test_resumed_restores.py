@@ -7,7 +7,7 @@ from harness import fails, ids, status
 from test_archive import archived, following
 from test_restored_outcomes import OUTCOME_UNKNOWN
 from test_runbooks import commit
-from test_tools_lose_nothing import STAGING, client, own, stop_while_publishing  # noqa: F401
+from test_tools_lose_nothing import STAGING, FirstCopies, client, own, stop_while_publishing  # noqa: F401
 from tools import finish, relay, started, wait_for, waybill
 
 # ruff: noqa: F811
@@ -107,3 +107,12 @@ def test_an_import_replaces_no_closed_name(own, client, tmp_path_factory, restor
     file = tmp_path_factory.mktemp("import") / "b.json"
     file.write_text("{}")
     assert "is being restored" in waybill("import", "--uri", own.uri, "--from", file, "--db", "shop", "--drop", succeeds=False)
+
+
+def test_a_late_copy_of_its_marking_marks_no_later_commit(own, client, restore):
+    late = FirstCopies({"markErasedOutcomes"})
+    with relay(own, late) as uri:
+        waybill(*restore, "--uri", uri)
+    later = commit(client, lambda session: client.shop.a.insert_one({}, session=session))
+    late.arrive(own)
+    assert status(client, later) == "committed"

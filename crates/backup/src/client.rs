@@ -212,9 +212,16 @@ impl Client {
 
     /// For a command that may be repeated at once, but must not run after those that follow it.
     pub(crate) fn change(&mut self, database: &str, command: &RawDocument) -> Result<()> {
+        self.change_with_reply(database, command).map(drop)
+    }
+
+    pub(crate) fn change_with_reply(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
         let mut patience = Patience::default();
         loop {
-            let Err(error) = self.run_with_permit(database, command, &[]) else { return Ok(()) };
+            let error = match self.run_with_permit(database, command, &[]) {
+                Err(error) => error,
+                reply => return reply,
+            };
             if self.permit.is_none() && code_of(&error).is_none() {
                 return Err(error.context("a change was not answered, and may still take effect"));
             }

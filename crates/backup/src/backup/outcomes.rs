@@ -19,7 +19,7 @@ const WRITTEN: &str = "written";
 /// The `_id` of the marker which says that a backup's outcomes are incomplete.
 const INCOMPLETE: &str = "unknown";
 
-/// One backup's.
+/// One backup's. Its client must have the staging database's permit, so that a later restore makes its commands void.
 #[derive(Clone, Copy)]
 pub(super) struct Outcomes<'a> {
     pub(super) directory: &'a Path,
@@ -136,7 +136,7 @@ impl Outcomes<'_> {
         let mut send = |batch: Batch| {
             let mut command = rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()};
             options.iter().flatten().for_each(|(name, value)| command.append(name, value));
-            client.run(ADMIN, &command).map(drop)
+            client.change(ADMIN, &command)
         };
         let mut batch = Batch::default();
         read_file(self.directory, self.sums, file, |outcome| {
@@ -163,7 +163,7 @@ impl Outcomes<'_> {
 
 fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
     let mut command = first.clone();
-    while let Some(resume) = client.run(ADMIN, &command)?.get("resume")? {
+    while let Some(resume) = client.change_with_reply(ADMIN, &command)?.get("resume")? {
         command = first.clone();
         command.append(cstr!("resume"), resume);
     }

@@ -36,6 +36,7 @@ use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
 use super::outcomes::Outcomes;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
+use crate::definition::STAGING;
 use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
@@ -84,6 +85,7 @@ impl<'a> Repair<'a> {
             .iter()
             .any(|it| self.identities.contains(&it.identity) && !it.is_marked(REPAIRED) && !is_planned(it));
         let lost_at = losses.iter().map(|loss| loss.time).min().context("no loss is on record")?;
+        client.begin_changes(STAGING)?;
         outcomes.bar_repeats(client)?;
         outcomes
             .mark_partial(client, lost_at, leaves_some)
