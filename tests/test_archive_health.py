@@ -4,7 +4,7 @@ import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
 from harness import eventually, ids
-from test_archive import archived, clusters, everything, following, next_second, now, restore, source, target  # noqa: F401
+from test_archive import archived, clusters, everything, following, next_second, now, restore, source, stretches, target  # noqa: F401
 from test_tools_lose_nothing import STAGING, stop_while_publishing
 from tools import relay, wait_for, waybill
 
@@ -168,3 +168,12 @@ def test_damage_beside_a_later_base_spares_earlier_times(source, target, tmp_pat
     assert everything(restored) == everything(client)
     with following(old.uri, tmp_path):
         restore(new.uri, tmp_path, archived(client, tmp_path), "--drop")
+
+
+def test_no_time_after_a_lost_segment_is_offered(source, tmp_path):
+    old, client = source
+    with following(old.uri, tmp_path):
+        eventually(lambda: client.shop.a.insert_one({}) and len(list(tmp_path.glob("segments/*"))) > 12, "there are many segments")
+    sorted(tmp_path.glob("segments/*"))[2].unlink()
+    for _, end in stretches(tmp_path):
+        restore(old.uri, tmp_path, end, "--check")

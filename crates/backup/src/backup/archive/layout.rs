@@ -271,12 +271,15 @@ impl Archive {
 
     /// The first and the last segment of each stretch that can be restored, the oldest first.
     fn stretches(&self) -> Result<Vec<(Segment, Segment)>> {
-        let (bases, last) = (self.base_numbers()?, self.last_number()?.unwrap_or(0));
+        let (bases, numbers) = (self.base_numbers()?, self.numbers_in(SEGMENTS)?);
         let mut stretches = Vec::<(Segment, Segment)>::new();
         for base in bases {
             if stretches.last().is_none_or(|(_, end)| end.number < base)
                 && let Some(first) = self.find_segment(base)?
             {
+                // The store may have lost a segment, which the search would step over.
+                let present = numbers.chunk_by(|a, b| a + 1 == *b).find(|run| run.contains(&base));
+                let last = present.and_then(<[_]>::last).copied().unwrap_or(base);
                 let end = self.last_where(&first, last, |it| it.unbroken_from <= base)?;
                 stretches.push((first, end));
             }
