@@ -116,3 +116,15 @@ def test_a_late_copy_of_its_marking_marks_no_later_commit(own, client, restore):
     later = commit(client, lambda session: client.shop.a.insert_one({}, session=session))
     late.arrive(own)
     assert status(client, later) == "committed"
+
+
+def test_a_part_that_wakes_after_the_end_leaves_the_restore_finished(own, client, restore):
+    replaced = []
+
+    def replace(name, *_):
+        if name in ("insert", "update") and not replaced:
+            replaced.append(waybill(*restore, "--uri", own.uri, "--part", "2/2") + finish(leading))
+
+    with started(*restore, "--uri", own.uri, "--part", "1/2") as leading, relay(own, replace) as uri:
+        assert "has finished" in waybill(*restore, "--uri", uri, "--part", "2/2", "--jobs", 1)
+    assert replaced and STAGING not in client.list_database_names()

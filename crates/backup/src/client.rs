@@ -163,6 +163,12 @@ impl Client {
         self.take_permit(database, &rawdoc! {"getPermit": 1})
     }
 
+    /// As `join_changes`, but its changes fail once that collection has gone and the permit has been revoked.
+    pub(crate) fn join_changes_while(&mut self, database: &str, needed: &str) -> Result<()> {
+        self.needed = vec![needed.to_owned()];
+        self.join_changes(database)
+    }
+
     /// If so, it gets no further permit once a group's loss has been accepted, which voids the one that it has. So its
     /// changes fail from then on, as does `join_changes`.
     pub(crate) fn stop_at_losses(&mut self, stops: bool) {

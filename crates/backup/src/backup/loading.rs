@@ -45,6 +45,8 @@ pub(super) struct Loader<'a> {
     pub(super) deployment: &'a Deployment,
     pub(super) directory: &'a Path,
     pub(super) sums: &'a Sums,
+    /// The run's. An insert after that has gone could bring the staging database back.
+    pub(super) marker: &'a str,
     pub(super) jobs: u16,
     pub(super) mib_per_s: Option<f64>,
 }
@@ -141,7 +143,7 @@ impl Loader<'_> {
         };
         let connect = |number| {
             let mut client = Client::new(self.deployment, number)?;
-            client.join_changes(STAGING).map(|()| client)
+            client.join_changes_while(STAGING, self.marker).map(|()| client)
         };
         progress.show_during("Restoring", || share(files, self.jobs, connect, load)).map(drop)
     }

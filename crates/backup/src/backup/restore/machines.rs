@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bson::{RawDocument, rawdoc};
+use waybill_client::Deployment;
 
 use super::LOOK_EVERY;
 use super::plan::Plan;
-use super::staging::find_loading;
+use super::staging::{Staging, find_loading};
+use crate::backup::loading::Digests;
 use crate::backup::share::Share;
 use crate::client::{ADMIN, Client};
 use crate::definition::{STAGING, list_names};
@@ -19,8 +21,20 @@ use crate::definition::{STAGING, list_names};
 /// The machines of a second restore of one backup may be started in any order, within this.
 const START_WAIT: Duration = Duration::from_secs(5);
 
+/// Loads this machine's share. False if the restore has been finished without it.
+pub(super) fn help(plan: Plan, deployment: &Deployment, digests: &Digests) -> Result<bool> {
+    let client = &mut Client::new(deployment, 0)?;
+    while let Some(run) = await_first(client, plan)? {
+        let helped = Staging::new(plan, deployment, client, digests.clone()).help(&run);
+        if helped.is_ok() || find_loading(client, plan)? == Some(run) {
+            return helped.map(|()| true);
+        }
+    }
+    Ok(false)
+}
+
 /// The run to help. Nothing if the restore has been finished.
-pub(super) fn await_first(client: &mut Client, plan: Plan) -> Result<Option<String>> {
+fn await_first(client: &mut Client, plan: Plan) -> Result<Option<String>> {
     eprintln!("Waiting for part 1/{}", plan.args.part.machines());
     let began = Instant::now();
     loop {

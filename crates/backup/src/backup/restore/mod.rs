@@ -171,20 +171,17 @@ impl RestoreArgs {
             }
             .run(&self.lost_group);
         }
-        let (client, plan) =
-            (&mut Client::new(&deployment, 0)?, Plan { args: &self, manifest: &manifest, sums: &sums });
+        let plan = Plan { args: &self, manifest: &manifest, sums: &sums };
         if !self.part.is_first() {
-            let unfinished = "this part is UNFINISHED; run it again to finish it";
-            let Some(run) = machines::await_first(client, plan).context(unfinished)? else {
-                println!(
-                    "The first machine has finished this restore. To restore the backup once more, start that one first"
-                );
-                return Ok(());
-            };
-            Staging::new(plan, &deployment, client, digests).help(&run).context(unfinished)?;
-            println!("Loaded {summary}. The first machine finishes the restore");
+            match machines::help(plan, &deployment, &digests)
+                .context("this part is UNFINISHED; run it again to finish it")?
+            {
+                true => println!("Loaded {summary}. The first machine finishes the restore"),
+                false => println!("The first machine has finished this restore. To repeat it, start that one first"),
+            }
             return Ok(());
         }
+        let client = &mut Client::new(&deployment, 0)?;
         let staged = Staging::new(plan, &deployment, client, digests).run()?;
         publish(client, plan, staged)?;
         omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;

@@ -62,7 +62,7 @@ impl<'a> Staging<'a> {
     pub(super) fn run(mut self) -> Result<Staged> {
         self.client.begin_changes(STAGING).context("nothing was changed")?;
         let loaded = match self.find_loaded().context("nothing was changed")? {
-            Some((loaded, spoiled)) => self.load_again(&loaded.run, &spoiled).context(UNFINISHED).map(|()| loaded)?,
+            Some((loaded, spoiled)) => self.load_again(&loaded, &spoiled).context(UNFINISHED).map(|()| loaded)?,
             None => {
                 self.check_no_rival().and_then(|()| self.check_room()).context("nothing was changed")?;
                 let zone_ranges = self.plan.zone_ranges(self.client).context("nothing was changed")?;
@@ -78,7 +78,7 @@ impl<'a> Staging<'a> {
             return Ok(());
         }
         self.load_share(run)?;
-        self.client.join_changes(STAGING)?;
+        self.client.join_changes_while(STAGING, &loading_marker(run).name)?;
         LoadProgress::none(run).finish(self.client, self.plan.args.part, &self.digests)
     }
 
@@ -119,7 +119,7 @@ impl<'a> Staging<'a> {
     }
 
     /// Starting afresh would erase what has been written to the collections that are in place.
-    fn load_again(&mut self, run: &str, parts: &[Part<'a>]) -> Result<()> {
+    fn load_again(&mut self, loaded: &Loaded, parts: &[Part<'a>]) -> Result<()> {
         if parts.is_empty() {
             return Ok(());
         }
@@ -129,8 +129,8 @@ impl<'a> Staging<'a> {
             part.staged.drop(self.client)?;
             part.create(self.client, &zone_ranges)?;
         }
-        self.load_parts(parts, &LoadProgress::none(run))?;
-        self.check_parts(run).map(drop)
+        self.load_parts(parts, &LoadProgress::none(&loaded.run), &loaded.marker().name)?;
+        self.check_parts(&loaded.run).map(drop)
     }
 
     /// Starting afresh drops another restore's parts and its marker. That must be what the operator means.
@@ -211,10 +211,10 @@ impl<'a> Staging<'a> {
 
     fn load_share(&mut self, run: &str) -> Result<()> {
         let earlier = LoadProgress::read(self.client, run)?;
-        self.load_parts(&Vec::from_iter(self.plan.parts(run)), &earlier)
+        self.load_parts(&Vec::from_iter(self.plan.parts(run)), &earlier, &loading_marker(run).name)
     }
 
-    fn load_parts(&self, parts: &[Part<'a>], earlier: &LoadProgress) -> Result<()> {
+    fn load_parts(&self, parts: &[Part<'a>], earlier: &LoadProgress, marker: &str) -> Result<()> {
         let files = Vec::from_iter(parts.iter().flat_map(|Part { real, staged, collection }| {
             collection.files.iter().map(|file| FileToLoad {
                 namespace: real.namespace(),
@@ -223,7 +223,7 @@ impl<'a> Staging<'a> {
             })
         }));
         let Self { plan: Plan { args, sums, .. }, deployment, .. } = self;
-        Loader { deployment, directory: &args.from, sums, jobs: args.jobs, mib_per_s: args.mib_per_s }
+        Loader { deployment, directory: &args.from, sums, marker, jobs: args.jobs, mib_per_s: args.mib_per_s }
             .load(&files, earlier)
     }
 
