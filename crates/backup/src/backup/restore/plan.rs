@@ -9,6 +9,7 @@ use super::RestoreArgs;
 use super::comparison::Holdings;
 use super::marker::Loaded;
 use crate::backup::checksums::Sums;
+use crate::backup::loading::LoadProgress;
 use crate::backup::manifest::{Collection, MANIFEST, Manifest, plain};
 use crate::client::Client;
 use crate::definition::{Definition, STAGING};
@@ -50,6 +51,11 @@ impl<'a> Plan<'a> {
         let mut outline = self.manifest.outline()?;
         outline.extend(self.zone_ranges(client)?.values().flatten().flat_map(|range| range.as_bytes()));
         Ok(format!("{}/{}", &sum(outline)[..32], self.args.part.machines()))
+    }
+
+    /// Whether the run created its parts as they would be now. The zones of a collection that it replaces may have changed.
+    pub(super) fn still_suits(&self, client: &mut Client, run: &str) -> Result<bool> {
+        Ok(LoadProgress::read(client, run)?.has_begun(&self.outline(client)?))
     }
 
     /// Of each part under its staged name, or else of what has its real one.

@@ -95,6 +95,7 @@ impl<'a> Publishing<'a> {
         let is_unmarked = |it: &&Definition| !it.is_placeholder() && !it.is_view() && (is_first || !it.is_closed());
         let over_collections = views.iter().filter(|it| replaces && before.get(it).is_some_and(|it| !it.is_view()));
         let names = Vec::from_iter(left.iter().map(|(_, real)| real).chain(over_collections).filter(|_| closes));
+        self.check_zones()?;
         self.close(&names, left.iter().map(|(part, _)| part.name.clone()).collect())?;
         if replaces && (has_arrears || displaced.iter().any(is_unmarked) || self.has_closed_newcomer(&names, before)?) {
             outcomes.mark_erased(self.client).context("cannot mark the transactions that the restore erases")?;
@@ -103,6 +104,7 @@ impl<'a> Publishing<'a> {
             before.awaiting_expiry(&part.real).map_or(Ok(()), |it| it.start_expiry(self.client))?;
         }
 
+        self.check_zones()?;
         progress.note_opening(self.client, self.plan.manifest.timestamp())?;
         for view in &views {
             if replaces {
@@ -119,6 +121,12 @@ impl<'a> Publishing<'a> {
         let earlier = self.loaded.marker();
         self.loaded.has_opened_all = true;
         self.loaded.enter_from(self.client, &earlier)
+    }
+
+    fn check_zones(&mut self) -> Result<()> {
+        let is_as_loaded = self.opened > 0 || self.plan.still_suits(self.client, &self.loaded.run)?;
+        ensure!(is_as_loaded, "a collection's zones have changed meanwhile, so the backup must be loaded again");
+        Ok(())
     }
 
     /// It opens any others, and stops if a rival has taken away one of the `parts`.

@@ -46,7 +46,7 @@ pub(super) struct Staged {
 /// The run that has created the parts for this same restore, and is filling them.
 pub(super) fn find_loading(client: &mut Client, plan: Plan) -> Result<Option<String>> {
     for run in list_loading(client)? {
-        if LoadProgress::read(client, &run)?.has_begun(&plan.outline(client)?) {
+        if plan.still_suits(client, &run)? {
             return Ok(Some(run));
         }
     }
@@ -95,6 +95,9 @@ impl<'a> Staging<'a> {
         let Some(opened) = count_opened(self.client, self.plan, &marked, &holdings)? else {
             return afresh("its names have been opened, or its parts dropped");
         };
+        if opened == 0 && !marked.has_opened_all && !self.plan.still_suits(self.client, &marked.run)? {
+            return afresh("zones or options have changed since it began");
+        }
         self.opened = opened;
         let (spoiled, faults): (Vec<_>, Vec<_>) = self.find_spoiled(&marked.run, &holdings)?.into_iter().unzip();
         match faults.first() {
