@@ -7,6 +7,8 @@ import pytest
 from harness import WAYBILL, Cluster, eventually, fails, ids, shard
 from pymongo import MongoClient
 
+from drills.launcher import paused
+
 RULE = {"n": {"$gt": 0}}
 
 
@@ -102,6 +104,18 @@ def test_a_change_stream_shows_only_what_committed(client, db):
         events = [next(stream) for _ in range(4)]
     assert [event["operationType"] for event in events] == ["create", "createIndexes", "createIndexes", "insert"]
     assert [index["name"] for event in events[1:3] for index in event["operationDescription"]["indexes"]] == ["n_1", "note_text"]
+
+
+@pytest.mark.waybill_only
+def test_a_committed_definition_takes_inserts_while_the_catalog_is_silent():
+    with Cluster.running(groups=1) as cluster, cluster.router(0) as first, cluster.router(1, timeoutMS=20_000) as second:
+        second.freight.other.insert_one({})
+        with first.start_session() as session:
+            session.with_transaction(lambda _: define(first.freight, session))
+        with paused([node["pid"] for node in cluster.processes(group="catalog")]):
+            second.freight.pallets.insert_one({"_id": 1, "n": 1})
+            with fails(11000):
+                second.freight.pallets.insert_one({"_id": 2, "n": 1})
 
 
 def test_a_prepared_definition_outlives_its_primary_and_reaches_a_backup(tmp_path):

@@ -37,7 +37,7 @@ impl Ddl {
             Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
             Occupancy::Dropped | Occupancy::Closed => CollectionEntry { is_unused: true, ..entry.begin_drop() },
         };
-        Self::of(&self.with_reserve()).store_entry(&next).await.map(|_| true)
+        Self::of(&self.with_reserve()).store_and_share(&next).await.map(|()| true)
     }
 
     /// Its group is asked first, so that one which exists is served while the catalog elects.

@@ -111,7 +111,11 @@ impl Operation {
                 (route, _) => route?,
             };
             match route {
-                Some(route) if create && route.entry().creator.is_some_and(|it| Some(it) != self.transaction_id()) => {
+                Some(route)
+                    if create
+                        && route.entry().creator.is_some_and(|it| Some(it) != self.transaction_id())
+                        && rarely(|| self.worker.is_unused(route.entry())).await? =>
+                {
                     Box::pin(self.worker.await_creator(&route, self.session)).await?;
                 }
                 Some(route) => {
