@@ -4,9 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Cap, field};
+use waybill_document::{Cap, Code, field};
 
-use crate::client::{Batch, Client, InsertMode, code_of};
+use crate::client::{Batch, Client, InsertMode, Refusal, code_of};
 use crate::definition::{Definition, ShardKeys};
 use crate::problems::Problems;
 use crate::progress::Progress;
@@ -134,8 +134,7 @@ impl Load<'_> {
     pub(super) fn flush(&mut self, client: &mut Client) -> Result<()> {
         let (batch, positions) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.positions));
         let Some(first) = positions.first() else { return Ok(()) };
-        let refusals = client.insert((&self.definition.database, &self.definition.name), &batch, self.loader.mode);
-        let refusals = refusals.with_context(|| format!("{}, from {first} on", self.origin))?;
+        let refusals = self.insert(client, &batch).with_context(|| format!("{}, from {first} on", self.origin))?;
         let stopped_at = refusals.first().filter(|_| self.loader.mode.ordered).map(|(place, _)| *place);
         let inserted = stopped_at.unwrap_or(positions.len().saturating_sub(refusals.len())) as u64;
         self.loader.progress.add(inserted, batch.bytes());
@@ -143,6 +142,34 @@ impl Load<'_> {
         refusals.into_iter().try_for_each(|(place, refusal)| {
             self.reject(*positions.get(place).context("a malformed reply")?, refusal.into())
         })
+    }
+
+    /// In the cluster that was dumped, two groups may have held one `_id` under different shard keys. Admitting those takes a
+    /// further right, so it is asked for only if need be.
+    fn insert(&self, client: &mut Client, batch: &Batch) -> Result<Vec<(usize, Refusal)>> {
+        let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
+        let refusals = client.insert(names, batch, mode)?;
+        let may_be_twin = |(_, refusal): &(usize, Refusal)| refusal.is_of_a_taken_id();
+        if !self.is_new
+            || self.definition.shard_key.is_none()
+            || !refusals.iter().any(may_be_twin)
+            || !client.is_waybill()?
+        {
+            return Ok(refusals);
+        }
+        let places = match mode.ordered {
+            true => Vec::from_iter(refusals[0].0..batch.documents.len()),
+            false => refusals.iter().map(|(place, _)| *place).collect(),
+        };
+        let mut rest = Batch::default();
+        places.iter().for_each(|&place| rest.push(batch.documents[place].clone()));
+        match client.insert(names, &rest, InsertMode { restores: true, ..mode }) {
+            Err(error) if code_of(&error) == Some(Code::Unauthorized.0) => Ok(refusals),
+            again => again?
+                .into_iter()
+                .map(|(at, refusal)| Ok((*places.get(at).context("a malformed reply")?, refusal)))
+                .collect(),
+        }
     }
 
     fn reject(&mut self, position: Position, problem: anyhow::Error) -> Result<()> {
