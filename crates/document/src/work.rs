@@ -26,6 +26,8 @@ use crate::{Error, Result, faults};
 
 /// About a quarter of a second: well short of an election's timeout.
 pub const WORK_MAX: usize = 300_000_000;
+/// The one larger budget, for the keys of a document that an earlier release has indexed.
+pub(crate) const INDEXED_WORK_MAX: usize = 8 * WORK_MAX;
 /// One node of a filter or an expression, besides the values that it touches.
 pub(crate) const STEP_WORK: usize = 48;
 /// Making a small allocation and finding its place in a map.
@@ -113,7 +115,7 @@ pub(crate) fn charge(work: usize) {
 
 #[inline]
 pub(crate) fn insist_on_budget() {
-    debug_assert!(remaining() <= WORK_MAX, "no budget is open, so nothing would stop this work");
+    debug_assert!(remaining() <= INDEXED_WORK_MAX, "no budget is open, so nothing would stop this work");
 }
 
 /// For copying into memory that may be fresh.

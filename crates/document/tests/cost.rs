@@ -476,6 +476,15 @@ fn shapes_pay_for_their_worst_cases() {
 }
 
 #[test]
+fn what_an_earlier_release_indexed_can_lose_its_entries() {
+    let index = bson::rawdoc! { "key": { "a": 1 }, "name": "a", "collation": { "locale": "sv" } };
+    let (index, document) =
+        (IndexSpec::parse(&index).unwrap(), bson::rawdoc! { "a": ["tea", "oranges and tea ".repeat(150_000)] });
+    assert_eq!(index.keys(&document).map(drop).map_err(|error| error.code), Err(BUDGET));
+    assert_eq!(index.keys_of_indexed(&document).unwrap().keys.len(), 2);
+}
+
+#[test]
 fn words_and_collations_draw_on_the_budget() {
     let (text, collated) =
         (doc! { "key": { "a": "text" } }, doc! { "key": { "a": 1 }, "collation": { "locale": "vi" } });

@@ -93,18 +93,16 @@ impl Edit {
         let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
         let meter = waybill_document::WorkMeter::start();
         for index in collection.maintained_indexes() {
-            meter.check()?;
+            let is_indexed = !may_lack_entries && index.is_ready_at(Timestamp::MAX);
+            // Whatever has been stored can be deleted.
+            if after.is_some() || !is_indexed {
+                meter.check()?;
+            }
             // Or a deletion would take the failure for a document that has no entries.
             index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
-            let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
-            let new = keys_of(&after).transpose()?;
+            let new = after.as_ref().map(|body| index_keys(index, &key, body)).transpose()?;
             new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
-            // An old version that cannot be indexed has no entries: it will fail the index's build.
-            let old = match keys_of(&before.body) {
-                // A bug shows no such thing. Entries that were left behind would answer for it in plans that read only the index.
-                Some(Err(error)) if error.code == Code::InternalError => return Err(error.into()),
-                old => old.and_then(Result::ok),
-            };
+            let old = before.body.as_ref().map(|body| old_keys(index, &key, body, is_indexed)).transpose()?.flatten();
             if let Some(new) = new.as_ref().filter(|new| !index.allows_for(new)) {
                 note_novel_keys(index, new);
             }
@@ -311,6 +309,17 @@ impl Data {
 pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Result<IndexKeys, Error> {
     let keys = index.spec.keys(trusted(body))?;
     EntryBytes::new(key.encoded_id()).add(&keys).map(|()| keys)
+}
+
+/// A version that cannot be indexed has no entries: it will fail the index's build.
+fn old_keys(index: &Index, key: &DocumentKey, body: &[u8], is_indexed: bool) -> Result<Option<IndexKeys>, Error> {
+    match if is_indexed { index.spec.keys_of_indexed(trusted(body)) } else { index_keys(index, key, body) } {
+        // These show no such thing. Entries that were left behind would answer for it in plans that read only the index.
+        Err(error) if error.code == Code::InternalError || is_indexed && error.code == Code::ExceededMemoryLimit => {
+            Err(error)
+        }
+        keys => Ok(keys.ok()),
+    }
 }
 
 fn sorted_keys(keys: &Option<IndexKeys>) -> &[Vec<u8>] {

@@ -48,7 +48,16 @@ impl IndexSpec {
 
     /// As `keys`, but it may leave out those that are outside these ranges.
     pub fn keys_within(&self, document: &RawDocument, wanted: Option<&[KeyRange]>) -> Result<IndexKeys> {
-        let mut listed = self.whole_keys(document, wanted)?;
+        self.stored_keys(document, wanted, work::WORK_MAX)
+    }
+
+    /// As `keys`, for a document that is known to have its entries. An earlier release may have charged less for them.
+    pub fn keys_of_indexed(&self, document: &RawDocument) -> Result<IndexKeys> {
+        self.stored_keys(document, None, work::INDEXED_WORK_MAX)
+    }
+
+    fn stored_keys(&self, document: &RawDocument, wanted: Option<&[KeyRange]>, budget: usize) -> Result<IndexKeys> {
+        let mut listed = self.whole_keys(document, wanted, budget)?;
         if listed.keys.iter().any(|key| long::is_long(key)) {
             listed.keys.iter_mut().for_each(|key| *key = long::stored_key(key).into());
             listed.keys.sort_unstable();
@@ -59,14 +68,14 @@ impl IndexSpec {
     }
 
     pub fn has_key_in(&self, document: &RawDocument, range: &KeyRange) -> Result<bool> {
-        Ok(self.whole_keys(document, None)?.keys.iter().any(|key| range.contains(key)))
+        Ok(self.whole_keys(document, None, work::WORK_MAX)?.keys.iter().any(|key| range.contains(key)))
     }
 
-    fn whole_keys(&self, document: &RawDocument, wanted: Option<&[KeyRange]>) -> Result<IndexKeys> {
+    fn whole_keys(&self, document: &RawDocument, wanted: Option<&[KeyRange]>, budget: usize) -> Result<IndexKeys> {
         // Before the meter starts, since what it reads must not depend on the cache.
         let partial = self.partial.as_ref().map(KeptFilter::compiled).transpose()?;
         let meter = work::WorkMeter::start();
-        self.collation().bounded(|| {
+        let list = || {
             if self.partial.is_some() {
                 crate::faults::strike_if_marked(document.into());
             }
@@ -122,7 +131,8 @@ impl IndexSpec {
             keys.sort_unstable();
             keys.dedup();
             Ok(IndexKeys { bytes: keys.iter().map(Vec::len).sum(), keys, multikey, contents, work: meter.read() })
-        })
+        };
+        self.collation().apply(|| work::within(budget, list))
     }
 
     fn key_of(&self, values: &[Value]) -> Vec<u8> {
