@@ -21,7 +21,7 @@ mod slices;
 
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Failure, Instant, Request};
+use waybill_protocol::{CollectionId, Failure, Instant, Request, encoded_size};
 
 use crate::admission::deference::Deference;
 use crate::admission::demand::Demand;
@@ -29,6 +29,10 @@ use crate::admission::headroom::Headroom;
 use crate::admission::slices::TimeSlices;
 
 const REQUESTS_MAX: usize = 100_000;
+/// Of the requests that are parked. Those that wait for locks get half, so that the holders' own are still let in.
+const PARKED_BYTES_MAX: usize = 256 << 20;
+/// `REQUESTS_MAX` is bound enough for requests up to this size.
+const SMALL_REQUEST_BYTES: usize = 1 << 10;
 /// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
@@ -53,6 +57,7 @@ pub(crate) enum Background {
 pub(crate) struct Pressure {
     /// Those that are parked, or have their replies held.
     pub(crate) requests: usize,
+    pub(crate) parked_bytes: usize,
     pub(crate) overlay_bytes: usize,
     /// Since when work has been due for the thread or the disk.
     pub(crate) behind_since: Option<Instant>,
@@ -75,12 +80,20 @@ impl Admission {
     pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
         let Demand { is_new, is_write, writes_alone_to } = Demand::of(request)?;
         let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
-        if pressure.requests >= REQUESTS_MAX || is_write && pressure.overlay_bytes >= bytes_max {
+        let lacks_room = pressure.parked_bytes >= PARKED_BYTES_MAX && encoded_size(request) > SMALL_REQUEST_BYTES;
+        if pressure.requests >= REQUESTS_MAX || lacks_room || is_write && pressure.overlay_bytes >= bytes_max {
             return Some(Failure::Overloaded);
         }
         // Work that has begun here is let in, or what it has cost so far would be wasted.
         let is_late = pressure.behind_since.is_some_and(|since| since + LATENESS_MAX <= now);
         (is_new && is_late).then_some(Failure::Congested)
+    }
+
+    /// If not, the request waits in its router, which sends it again.
+    pub(crate) fn admits_wait_for_lock(&self, request: &Request, pressure: Pressure) -> bool {
+        pressure.parked_bytes < PARKED_BYTES_MAX / 2
+            || Demand::of(request).is_none()
+            || encoded_size(request) <= SMALL_REQUEST_BYTES
     }
 
     /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their

@@ -34,6 +34,7 @@ impl Scheduler {
     pub(crate) fn pressure(&self, log: &Log) -> Pressure {
         Pressure {
             requests: self.waiting.len() + log.held_replies(),
+            parked_bytes: self.waiting.request_bytes(),
             overlay_bytes: log.pending_bytes(),
             behind_since: self.waiting.backlog_due().into_iter().chain(self.prefetches.backlog_began()).min(),
         }

@@ -1,5 +1,7 @@
 //! A request, from its arrival to its reply.
 
+use std::cell::OnceCell;
+
 use waybill_protocol::{
     Attempt, DefinitionRequest, Effort, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
     check_size, encoded_size,
@@ -27,6 +29,7 @@ pub(crate) struct Task {
     pub(crate) link: LinkId,
     pub(crate) id: RequestId,
     pub(crate) request: Request,
+    request_bytes: OnceCell<usize>,
     pub(crate) arrived: Instant,
     /// Its place in queues for locks.
     pub(crate) rank: Timestamp,
@@ -46,6 +49,11 @@ pub(crate) struct Task {
 }
 
 impl Task {
+    /// As it was when it was first parked.
+    pub(super) fn request_bytes(&self) -> usize {
+        *self.request_bytes.get_or_init(|| encoded_size(&self.request))
+    }
+
     fn note_run(&mut self, env: &mut Env, outcome: &Result<(Reply, Safety)>) {
         let now = env.now().instant;
         self.effort.add(env.take_effort());
@@ -89,6 +97,7 @@ impl Scheduler {
             link,
             id,
             request,
+            request_bytes: OnceCell::new(),
             rank,
             arrived,
             behind: None,
@@ -133,6 +142,15 @@ impl Scheduler {
             }
             Err(Halt::Fail(failure)) => (Err(failure), Safety::Logged),
             Err(Halt::Store(error)) => return Err(error),
+            // One that has waited already keeps its place, and so does one that has made writes of its own.
+            Err(Halt::Wait(Wait::ToRead(_) | Wait::ToWrite(_)))
+                if task.effort.lock_waits == 1
+                    && task.progress.results.is_empty()
+                    && !env.admission().admits_wait_for_lock(&task.request, self.pressure(log)) =>
+            {
+                env.counters_mut().overloaded += 1;
+                (Err(Failure::Overloaded), Safety::Now)
+            }
             Err(Halt::Wait(wait)) => {
                 self.park(env, log, txns, task, wait);
                 return Ok(());

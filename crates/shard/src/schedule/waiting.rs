@@ -41,6 +41,7 @@ pub(crate) struct Waiting {
     pub(crate) windows: Windows,
     pub(crate) workers: Workers,
     draft_bytes: usize,
+    request_bytes: usize,
     last_ticket: Ticket,
 }
 
@@ -57,6 +58,10 @@ impl Waiting {
 
     pub(crate) fn len(&self) -> usize {
         self.parked.len()
+    }
+
+    pub(crate) fn request_bytes(&self) -> usize {
+        self.request_bytes
     }
 
     pub(crate) fn contains(&self, link: LinkId, id: RequestId) -> bool {
@@ -109,6 +114,7 @@ impl Waiting {
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) | Wait::Worker => {}
         }
         self.draft_bytes -= task.drafts.bytes;
+        self.request_bytes -= task.request_bytes();
         Some(task)
     }
 
@@ -201,6 +207,7 @@ impl Scheduler {
             task.drafts = Drafts::default();
         }
         self.waiting.draft_bytes += task.drafts.bytes;
+        self.waiting.request_bytes += task.request_bytes();
         let review_at = match wait {
             Wait::FreeWorker | Wait::Worker => NEVER,
             Wait::Until(at) => at,

@@ -320,3 +320,24 @@ fn two_stored_prepares_of_one_document_are_damage_and_not_a_crash() {
     forger.write_in(&mut transaction, set(1, 7));
     assert!(primary.is_damaged_by_prepare_of(&mut forger, &transaction));
 }
+
+#[test]
+fn writes_that_wait_for_a_lock_are_bounded_by_their_bytes_and_others_go_on() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let set = |id: i32, bytes| update(rawdoc! { "_id": id }, rawdoc! { "$set": { "text": "x".repeat(bytes) } });
+    for id in [1, 2] {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id })));
+    }
+    let mut holder = primary.begin();
+    primary.write_in(&mut holder, set(1, 1));
+    let mut send = |bytes| {
+        let request = primary.alone(set(1, bytes));
+        let id = primary.send(request);
+        primary.pass(1);
+        primary.answer(id)
+    };
+    assert!((0..32).all(|_| send(4 << 20).is_none()));
+    assert!(matches!(send(4 << 20), Some(Err(Failure::Overloaded))));
+    assert!(send(10).is_none());
+    assert!(!primary.write(set(2, 4 << 20)).is_error() && !primary.write_in(&mut holder, set(1, 4 << 20)).is_error());
+}
