@@ -226,7 +226,7 @@ impl Escrow {
     ) -> Result<(), StoreError> {
         let unwritten_bytes = share_bytes(&key, &increment, followed_body.as_ref().unwrap_or(&body));
         let pool = self.pools.entry(key).or_default();
-        let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
+        let terms = increment.terms(&mut pool.roles);
         let terms =
             terms.filter(|_| !pool.shares.contains_key(&attempt)).ok_or_else(|| damaged("a prepared increment"))?;
         pool.set_bodies(body, followed_body);
@@ -395,6 +395,9 @@ impl Transactions {
     }
 
     /// Runs an increment whose turn has come. Returns nothing if its collection's documents are gone.
+    ///
+    /// Nor if it does not apply, which takes a bug that let another write remove its document or its counter. That write then
+    /// stands, as if it had come later. The commit is decided, so to stop here would only stop every successor too.
     pub(super) fn redeem(
         &mut self,
         env: &Env,
@@ -411,7 +414,14 @@ impl Transactions {
         };
         let before = data.latest(log.view(store), &key)?;
         let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
-        assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
+        if after.is_none() {
+            tracing::error!(
+                collection = key.collection().0,
+                ?attempt,
+                "a committed increment was overwritten before its turn; please report this bug"
+            );
+            return Ok(None);
+        }
         // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
         let deltas_max = if before.time == time { 0 } else { env.config().deltas_max };
         Ok(Some(

@@ -385,9 +385,15 @@ fn increments_that_have_queued_pass_together() {
 }
 
 #[test]
-fn a_stored_increment_that_cannot_apply_is_damage_and_not_a_crash() {
+fn a_committed_increment_that_cannot_apply_stops_no_primary() {
     let ((mut primary, []), (mut forger, [mut transaction])) = (contenders(), contenders());
     primary.write(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": "none" } }));
     share(&mut forger, &mut transaction, take(1));
-    assert!(primary.is_damaged_by_prepare_of(&mut forger, &transaction));
+    assert!(!primary.is_damaged_by_prepare_of(&mut forger, &transaction));
+    primary.fail_over();
+    let (attempt, time) = prepare(&mut primary, &transaction);
+    primary.call(request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
+    assert!(!primary.write(update(rawdoc! { "count": "none" }, rawdoc! { "$set": { "count": 5 } })).is_error());
+    let now = primary.shard.cluster_time();
+    assert_eq!(count_at(&mut primary, now), 5);
 }
