@@ -153,17 +153,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.send_to_run(peer, run, Body::Outranked { rival, addresses: self.addresses() });
     }
 
-    /// Returns whether it may be. Two backups do not otherwise speak to each other.
+    /// Returns whether it may be. Two backups do not otherwise speak to each other, and a lost link proves nothing.
     fn ask_if_running(&mut self, member: MemberId) -> bool {
-        let now = self.now;
+        let (now, patience) = (self.now, self.election_timeouts(ACTIVE_FOR));
         let peer = self.peer_mut(member);
-        let Some(active_at) = peer.active_at else { return false };
-        if peer.asked_at <= active_at {
-            peer.asked_at = now;
-        }
-        let unanswered_for = now - peer.asked_at;
+        let is_unanswered = |&(first, last): &_| peer.active_at < Some(first) && now - last < patience;
+        let first = peer.asked.filter(is_unanswered).map_or(now, |(first, _)| first);
+        peer.asked = Some((first, now));
         self.probe(member);
-        unanswered_for < self.election_timeouts(ACTIVE_FOR)
+        now - first < patience
     }
 
     pub(crate) fn handle_outranked(&mut self, from: MemberId, rival: Rival) {

@@ -26,8 +26,8 @@ pub(crate) struct Peer {
     told_outranked: Option<Incarnation>,
     /// When the run with its latest disk generation was last heard of.
     pub(crate) active_at: Option<Instant>,
-    /// When that run was first asked whether it is running, if that is later.
-    pub(crate) asked_at: Instant,
+    /// When it has since been first and last asked whether it is running.
+    pub(crate) asked: Option<(Instant, Instant)>,
     /// Its latest message was from another incarnation of the group.
     pub(crate) is_foreign: bool,
     /// From its latest answer, even one that was not heeded.
@@ -50,7 +50,7 @@ impl Peer {
             told_membership: false,
             told_outranked: None,
             active_at: None,
-            asked_at: Instant::default(),
+            asked: None,
             is_foreign: false,
             reported_term: Term(0),
             report: None,

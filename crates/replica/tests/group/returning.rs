@@ -118,6 +118,22 @@ fn an_old_machine_leaves_its_successor_alone_when_the_primary_falls_silent() {
 }
 
 #[test]
+fn so_it_does_when_it_starts_beside_a_member_that_has_not_heard_from_the_successor() {
+    for seed in 0..6 {
+        let (mut group, [primary, member, third]) = old_machine_beside_its_successor(seed);
+        group.members[primary].paused = true;
+        group.crash(third);
+        group.start(third);
+        group.members[member].deaf_to = Some(third);
+        group.run(500);
+        group.members[member].deaf_to = None;
+        group.run(5000);
+        group.write(10);
+        assert_eq!(group.status(member).counters.proven_by_peers, 1);
+    }
+}
+
+#[test]
 fn so_it_does_when_it_hears_nobody_or_only_a_member_that_the_successor_does_not_answer() {
     for seed in 0..4 {
         let (mut group, [primary, member, third]) = old_machine_beside_its_successor(seed);
