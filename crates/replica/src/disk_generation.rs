@@ -32,6 +32,8 @@ use crate::replication::Following;
 #[derive(Default)]
 pub(crate) struct Claim {
     disk_generation: DiskGeneration,
+    /// The sync that stores it.
+    sync: u64,
     /// The highest that a peer has preferred to it.
     outranked_by: Option<DiskGeneration>,
     /// When a peer first said that the rival is running, and when one last did.
@@ -65,8 +67,18 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn has_held_or_claimed(&self, disk_generation: DiskGeneration) -> bool {
-        disk_generation.is_same_as(self.disk_generation_of(self.config.member))
-            || disk_generation.is_same_as(self.claim.disk_generation)
+        let held = self.disk_generation_of(self.config.member);
+        // A build of format 30 passes the gate without forgetting them.
+        let pending = self.log().claims().filter(|claim| claim.number > held.number);
+        pending.chain([held, self.claim.disk_generation]).any(|own| own.is_same_as(disk_generation))
+    }
+
+    /// Peers remember a claim, so none should hear of one that this disk would not know again.
+    pub(crate) fn is_storing_claim(&self) -> bool {
+        self.gate.is_closed()
+            && !self.gate.is_lost()
+            && self.doubt.is_none()
+            && self.log().durable_sync() < self.claim.sync
     }
 
     pub(crate) fn known_disks(&self, body: &Body) -> Box<[u64]> {
@@ -87,6 +99,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (number, draw) = (highest.number.saturating_add(1), self.random.random());
         self.claim =
             Claim { disk_generation: DiskGeneration { number, draw, is_held: false, ..highest }, ..Claim::default() };
+        if self.gate.is_closed() && self.disk_generation_of(self.config.member).number > 0 {
+            let claim = self.claim.disk_generation;
+            self.log_mut().add_claim(claim);
+            self.claim.sync = self.log().covering_sync();
+        }
     }
 
     /// They may have been given out by machines that were no longer members, and would turn the true ones out.
@@ -111,6 +128,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn take_disk_generation(&mut self) {
         let (member, disk_generation) = (self.config.member, self.claim.disk_generation);
         self.log_mut().set_disk_generation(member, disk_generation);
+        self.log_mut().forget_claims();
     }
 
     /// Whether this is the peer's latest disk generation, which it has just become if it outranks the last.

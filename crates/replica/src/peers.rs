@@ -206,7 +206,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn probe(&mut self, member: MemberId) {
         let nonce = self.peer_mut(member).nonce;
-        self.send(member, Body::Probe { nonce });
+        let send = if self.is_storing_claim() { Self::send_once_durable } else { Self::send };
+        send(self, member, Body::Probe { nonce });
     }
 
     /// Answered in every state: members that all wait at the gate must be able to let each other through.

@@ -88,6 +88,34 @@ fn a_member_that_only_missed_a_replacement_keeps_its_disk_and_makes_a_majority()
     }
 }
 
+#[test]
+fn so_does_one_that_had_been_stopped_at_the_gate() {
+    for seed in 0..6 {
+        let (mut group, [primary, old, away, down, _]) = five(seed);
+        [old, down].into_iter().for_each(|member| group.crash(member));
+        for start in 0..=seed % 3 {
+            // Nobody hears its last claim.
+            if start == 2 {
+                group.isolate(away);
+            }
+            group.lose_power(away);
+            group.start(away);
+            group.run(3000);
+        }
+        group.crash(away);
+        group.run(10);
+        group.heal();
+        group.start(down);
+        group.run(3000);
+        start_replacement(&mut group, old);
+        group.run_until("it is seated", |group| group.status(primary).members[old] == "new");
+        group.start(away);
+        group.run(10_000);
+        let counters = group.status(away).counters;
+        assert_eq!((counters.lost_disks, counters.histories_set_aside, counters.proven_by_peers), (0, 0, 1));
+    }
+}
+
 /// Returns the primary, the member whose old machine is now its twin, and the third.
 fn old_machine_beside_its_successor(seed: u64) -> (Group, [usize; 3]) {
     let mut group = Group::new(seed, |_| {});

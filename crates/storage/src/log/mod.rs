@@ -27,6 +27,7 @@ pub use self::index::TermHistory;
 pub use self::recovery::Found;
 use self::scrub::Scrub;
 use self::segments::Segments;
+use self::standing::{CLAIMS_MAX, FIRST_CLAIM};
 pub use self::standing::{DiskGeneration, DiskGenerations, Floor, Standing, Vouching};
 use crate::LogPosition;
 
@@ -126,6 +127,21 @@ impl<F: LogFiles> Log<F> {
 
     pub fn set_disk_generation(&mut self, member: MemberId, disk_generation: DiskGeneration) {
         self.state_changed |= self.disk_generations.insert(member, disk_generation) != Some(disk_generation);
+    }
+
+    /// The disk generations that this disk has asked for since it last passed the restart gate.
+    pub fn claims(&self) -> impl Iterator<Item = DiskGeneration> {
+        self.disk_generations.range(FIRST_CLAIM..).map(|(_, claim)| *claim)
+    }
+
+    /// When there are too many, it replaces the last. Of those with one number, peers keep the first that they hear.
+    pub fn add_claim(&mut self, DiskGeneration { number, draw, .. }: DiskGeneration) {
+        let place = MemberId(FIRST_CLAIM.0 + self.claims().count().min(CLAIMS_MAX - 1) as u64);
+        self.set_disk_generation(place, DiskGeneration { number, draw, ..DiskGeneration::default() });
+    }
+
+    pub fn forget_claims(&mut self) {
+        self.state_changed |= !self.disk_generations.split_off(&FIRST_CLAIM).is_empty();
     }
 
     pub fn forget_disk_generations(&mut self) {

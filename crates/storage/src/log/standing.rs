@@ -59,8 +59,12 @@ impl DiskGeneration {
     }
 }
 
-/// The latest that is known of each member.
+/// The latest that is known of each member. A log also files its own pending claims here, under numbers that no member has.
 pub type DiskGenerations = BTreeMap<MemberId, DiskGeneration>;
+
+/// The first of those numbers. Every build passes over them, so they need no format of their own.
+pub(super) const FIRST_CLAIM: MemberId = MemberId(64);
+pub(super) const CLAIMS_MAX: usize = 64;
 
 /// A member that may have forgotten entries that it acknowledged acts as if its log ended here, until it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
