@@ -14,6 +14,8 @@ pub struct ReplicaConfig {
     /// This node is to replace the one at that address, as `member`. It has no effect once it has.
     /// To repeat an earlier replacement, `@` and the `Replacement::since` of that node must follow.
     pub replaces: Option<String>,
+    /// Its data directory was empty when it was first started as this replacement.
+    pub began_as_replacement: bool,
     pub place: Place,
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
     pub seed: u64,
@@ -56,6 +58,7 @@ impl ReplicaConfig {
             member,
             addresses: (1..=3).map(|member| format!("member-{member}")).collect(),
             replaces: None,
+            began_as_replacement: false,
             place: Place::default(),
             seed,
             bootstrap: false,

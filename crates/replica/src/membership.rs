@@ -28,6 +28,7 @@ use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreErr
 use crate::Replica;
 use crate::gate::Gate;
 use crate::message::{Application, Body, Invitation, PeerMessage};
+use crate::resize::Size;
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
@@ -108,8 +109,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.resize();
         self.replacing.is_applicant = self.config.is_newcomer() && !self.is_named_in(self.membership());
         if self.replacing.is_applicant && !self.gate.is_lost() {
-            self.stop("this data directory has been a member's; a replacement must start on an empty one".to_owned());
+            // Then its group has been formed again, or is about to be, with this node among the founders.
+            if self.config.began_as_replacement && Size::AS_FOUNDED.votes(self.config.member) {
+                self.replacing.is_applicant = self.membership().replacement(self.config.member).is_some();
+            }
+            if self.replacing.is_applicant {
+                self.stop(
+                    "this data directory has been a member's; a replacement must start on an empty one".to_owned(),
+                );
+            }
         }
+    }
+
+    /// With every disk empty, nobody is left to accept it. It goes on as it would have without `--replaces`: the gate holds it
+    /// until an operator vouches, and it stops if a disk comes back that has its place at another address.
+    pub(crate) fn stop_applying_if_group_is_lost(&mut self) {
+        let is_lost = self.replacing.version == 0 && self.peers.iter().all(|peer| peer.is_empty);
+        self.replacing.is_applicant &= !(is_lost && Size::AS_FOUNDED.votes(self.config.member));
     }
 
     fn own_address(&self) -> &str {

@@ -30,6 +30,8 @@ pub(crate) struct Peer {
     pub(crate) asked: Option<(Instant, Instant)>,
     /// Its latest message was from another incarnation of the group.
     pub(crate) is_foreign: bool,
+    /// Its latest message was from no incarnation at all.
+    pub(crate) is_empty: bool,
     /// From its latest answer, even one that was not heeded.
     pub(crate) reported_term: Term,
     /// Its latest answer to a probe from this run.
@@ -52,6 +54,7 @@ impl Peer {
             active_at: None,
             asked: None,
             is_foreign: false,
+            is_empty: false,
             reported_term: Term(0),
             report: None,
             excused: None,
@@ -103,6 +106,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.member == message.from) else {
             return (!is_foreign && self.admits_outsider(message)).then_some(message.from);
         };
+        peer.is_empty = message.group_incarnation.is_none() && message.membership_version == 0;
         if !std::mem::replace(&mut peer.is_foreign, is_foreign) && is_foreign && peer.active_at.is_none() {
             tracing::warn!(member = message.from.0, "that member's disk is from another founding of the group");
         }
@@ -187,6 +191,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.send(member, Body::Membership(self.membership().clone()));
             }
         }
+        self.stop_applying_if_group_is_lost();
         if !self.is_member() {
             return self.ask_to_join_or_leave();
         }

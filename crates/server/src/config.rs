@@ -164,7 +164,6 @@ impl NodeArgs {
         let places = if config.members.len() == 3 { "1, 2 or 3" } else { "from 1 to 5" };
         let is_listed = (1..=config.members.len() as u64).contains(&config.member.0);
         ensure!(is_listed, "--member must be {places}: this node's place in --members");
-        ensure!(!(self.new_group && config.replaces.is_some()), "a replacement joins a group; leave out --new-group");
         ensure!(
             config.replaces.as_ref().is_none_or(|old| !config.members.contains(old)),
             "--members must give this node's new address in place of the one that it --replaces. \

@@ -15,6 +15,7 @@ use crate::{Settings, close_to_others, mark_file, process};
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const VMCLOCK_DEVICE: &str = "/dev/vmclock0";
 const OWNER_PREFIX: &str = "cluster.";
+const REPLACEMENT_PREFIX: &str = "replacement.";
 
 pub(super) struct Disk {
     data_dir: PathBuf,
@@ -80,6 +81,16 @@ impl Disk {
 
     pub(super) fn is_new(&self) -> anyhow::Result<bool> {
         Ok(self.open_log()?.list()?.is_empty())
+    }
+
+    /// Whether the directory was new when it was first used by a replacement at this address, as it may be now.
+    pub(super) fn claim_for_replacement(&self, address: &str) -> anyhow::Result<bool> {
+        let note = self.data_dir.join(format!("{REPLACEMENT_PREFIX}{address}"));
+        if self.is_new()? {
+            File::create(&note)?;
+            self.locked_data_dir.sync_all()?;
+        }
+        Ok(note.try_exists()?)
     }
 
     pub(super) fn open_mark(&self, settings: &Settings) -> anyhow::Result<TmpfsMark> {

@@ -78,11 +78,13 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let disk = Disk::claim(&config)?;
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
-    let core_config = core_config(&config, settings);
+    let mut core_config = core_config(&config, settings);
     let is_newcomer = core_config.replica.is_newcomer();
+    let address = &config.members[member.0 as usize - 1];
     if is_newcomer && disk.is_new()? {
-        check_reachable(&config.members[member.0 as usize - 1])?;
+        check_reachable(address)?;
     }
+    core_config.replica.began_as_replacement = config.replaces.is_some() && disk.claim_for_replacement(address)?;
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
     let vitals = Vitals::new(&config, control.clone());
