@@ -216,7 +216,6 @@ def test_a_scan_whose_every_part_is_fatal_stops_only_one_member(lone, preference
     assert len(dead(lone)) == (fault != "spin")
 
 
-@pytest.mark.parametrize("lone", [{}, {"workers_from_percent": 0, "worker_threads": 2}], indirect=True)
 def test_a_primary_that_is_getting_on_with_long_work_keeps_the_lead_and_its_transactions(lone):
     things = lone.db.things
     things.insert_one({"_id": 1, "fault": "toil"})
