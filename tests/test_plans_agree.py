@@ -115,3 +115,17 @@ def test_a_snapshot_keeps_its_indexes_when_a_range_moves_to_a_group_that_builds_
         assert pallets.count_documents({}, session=session) == 3
         move(home)
         assert ids(pallets.find(hint="title_1", session=session)) == ids(pallets.find(CRATE, session=session)) == [0, 1, 2]
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("is_pipeline", [False, True])
+def test_a_transactions_cursor_gives_each_document_once_though_it_moves_them(client, collection, is_pipeline):
+    collection.create_index("total")
+    collection.insert_many({"_id": id, "total": id} for id in range(1500))
+    filter = {"total": {"$lt": 2000}}
+    with client.start_session() as session, session.start_transaction():
+        cursor = collection.aggregate([{"$match": filter}], session) if is_pipeline else collection.find(filter, session=session)
+        first = next(cursor)
+        collection.update_one({"_id": first["_id"]}, {"$set": {"total": 1999}}, session=session)
+        collection.update_one({"_id": 1499}, {"$set": {"total": -1}}, session=session)
+        assert sorted(ids([first, *cursor])) == [*range(1500)]

@@ -310,6 +310,26 @@ impl Operation {
         Ok(Batch { documents, cursor: Some(id), resume_token })
     }
 
+    /// Before a transaction writes to a collection. A group shows it all its writes so far, so a cursor that went on reading
+    /// could meet a document again, or miss one.
+    pub(crate) async fn read_cursors_to_end(&mut self, written: &str) -> Result<(), Cause> {
+        let worker = self.worker.clone();
+        let cursors = &worker.process().cursors;
+        for id in self.transaction().map(|transaction| transaction.cursors.clone()).unwrap_or_default() {
+            let take =
+                |it: &mut Cursor| it.results.take_if(|results| results.has_more_to_read(it.namespace == written));
+            let Some(mut results) = cursors.0.shard(&id).get_mut(&id).and_then(take) else { continue };
+            let mut checked_out = CheckedOut(&worker, Some(id));
+            results.read_to_end(self).await?;
+            results.put_aside(&self.share())?;
+            checked_out.1 = None;
+            if let Some(cursor) = cursors.0.shard(&id).get_mut(&id) {
+                cursor.results = Some(results);
+            }
+        }
+        Ok(())
+    }
+
     fn check_out_cursor(&mut self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Option<Duration>), Cause> {
         let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
         let mut shard = self.worker.process().cursors.0.shard(&id);

@@ -2,7 +2,7 @@
 
 use bson::RawDocumentBuf;
 use waybill_catalog::Buckets;
-use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, trusted};
+use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, Sorter, trusted};
 use waybill_protocol::Document;
 
 use super::aggregate::Aggregation;
@@ -125,6 +125,31 @@ impl Results {
         }
         self.kept = None;
         Ok(documents)
+    }
+
+    /// Whether it may yet read a collection, which is or is not the one that its cursor is named for.
+    pub(super) fn has_more_to_read(&self, is_of_collection: bool) -> bool {
+        // A pipeline may join any collection.
+        matches!(self.aggregation.as_deref(), Some(Aggregation::Running { .. }))
+            || is_of_collection && self.found.scan.as_ref().is_some_and(|scan| !scan.is_exhausted())
+    }
+
+    /// Reads all the rest of a scan or a pipeline now. What memory cannot hold goes to the disk.
+    pub(super) async fn read_to_end(&mut self, operation: &mut Operation) -> Result<(), Cause> {
+        let (mut rest, mut pacer) = (Sorter::new(None, &operation.resources()), operation.worker.pacer());
+        for place in 0_u64.. {
+            let next = match &mut self.aggregation {
+                Some(aggregation) => aggregation.next(operation, &mut pacer).await?,
+                None => self.found.next(operation, &mut pacer).await?,
+            };
+            let Some(document) = next else { break };
+            rest.push(place.to_be_bytes().to_vec(), &document)?;
+            while rest.spill()? {
+                pacer.pause_if_due().await;
+            }
+        }
+        self.aggregation = Some(Box::new(Aggregation::Finished(rest.into())));
+        Ok(())
     }
 
     /// Makes room for a batch of `bytes`, unless memory is short and the batch `may_stop`.

@@ -61,6 +61,9 @@ impl Operation {
             self.write_options.unbound.is_none() || self.retryable_id().is_some(),
             "only a retryable write has receipts to find"
         );
+        if self.transaction().is_some_and(|transaction| !transaction.cursors.is_empty()) {
+            rarely(|| self.read_cursors_to_end(namespace)).await?;
+        }
         let create = writes.iter().any(|write| write.may_insert() && self.check_bound(write).is_ok());
         if let Some(transaction) = self.transaction_mut() {
             transaction.has_written = true;

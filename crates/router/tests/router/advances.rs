@@ -83,10 +83,10 @@ fn a_write_between_a_limited_cursors_batches_loses_no_update() {
     let cursor = statement(&mut cluster, 1, async move |it| it.find(TARIFFS, open, batching).await).unwrap().cursor;
     write(&mut cluster, 1, TARIFFS, set(rawdoc! { "_id": 5 }, rawdoc! { "open": false }));
     let rest = statement(&mut cluster, 1, async move |it| it.get_more(TARIFFS, cursor.unwrap(), None).await).unwrap();
-    assert_eq!((numbers(&rest.documents, "_id").pop(), rest.cursor), (Some(10), None));
+    assert_eq!((numbers(&rest.documents, "_id").pop(), rest.cursor), (Some(9), None));
 
-    write_alone(&mut cluster, TARIFFS, vec![set(rawdoc! { "_id": 10 }, rawdoc! { "cents": 1100 })]);
-    let stale = vec![set(rawdoc! { "_id": 10 }, rawdoc! { "cents": 105 })];
+    write_alone(&mut cluster, TARIFFS, vec![set(rawdoc! { "_id": 9 }, rawdoc! { "cents": 1100 })]);
+    let stale = vec![set(rawdoc! { "_id": 9 }, rawdoc! { "cents": 105 })];
     let written = statement(&mut cluster, 1, async |it| it.write(TARIFFS, stale, true).await);
     assert_eq!(written.unwrap_err().cause.code, Code::WriteConflict);
 }
