@@ -37,6 +37,36 @@ pub(crate) fn hash_encoded(key: &[u8]) -> i64 {
     xxhash_rust::xxh3::xxh3_64(key).cast_signed()
 }
 
+/// For a long list of simple values, which sorts several times faster by keys: the place of the first of each, in their order.
+pub(crate) fn distinct_order(values: &[ValueBuf]) -> Option<Vec<usize>> {
+    const LENGTH_MIN: usize = 1024;
+    let is_simple = |value: Value| {
+        !value.is_container()
+            && value.kind != Kind::Decimal
+            && value.bytes.len() <= 64
+            && (Collation::current().is_simple() || !value.is_collatable())
+    };
+    if values.len() < LENGTH_MIN
+        || !values.iter().all(|value| is_simple(value.view()))
+        || work::for_free(|| values.is_sorted_by(|a, b| a.view().compare(b.view()).is_le()))
+    {
+        return None;
+    }
+    let (mut keys, mut order) = (Vec::new(), Vec::with_capacity(values.len()));
+    for (place, value) in values.iter().enumerate() {
+        let (start, mut head) = (keys.len(), [0; 8]);
+        append(value.view(), &mut keys);
+        head.iter_mut().zip(&keys[start..]).for_each(|(head, byte)| *head = *byte);
+        order.push((u64::from_be_bytes(head), start..keys.len(), place));
+    }
+    order.sort_by(|a, b| {
+        work::charge(16);
+        a.0.cmp(&b.0).then_with(|| keys[a.1.clone()].cmp(&keys[b.1.clone()]))
+    });
+    order.dedup_by(|a, b| a.0 == b.0 && keys[a.1.clone()] == keys[b.1.clone()]);
+    Some(order.into_iter().map(|(.., place)| place).collect())
+}
+
 pub(crate) fn of(value: Value) -> Vec<u8> {
     work::charge(work::ENTRY_WORK);
     let mut key = Vec::with_capacity(value.bytes.len() + 8);

@@ -233,3 +233,16 @@ fn on_error_does_not_catch_a_conversion_that_is_missing() {
         assert_eq!(projection.apply(&rawdoc! {}, &Filter::default()).unwrap_err().code, Code::NotImplemented);
     }
 }
+
+#[test]
+fn a_long_list_in_no_order_holds_just_its_values() {
+    let value = |number: i32| match number % 4 {
+        0 => bson::RawBson::Int32(number - 3000),
+        1 => bson::RawBson::Double(f64::from(number) - 3000.5),
+        2 => bson::RawBson::Int64(i64::from(number) << 40),
+        _ => bson::RawBson::String(format!("pallet number {number}")),
+    };
+    let listed = bson::RawArrayBuf::from_iter((0..4000).map(|place| value(place * 7919 % 2000 * 3)));
+    let filter = Filter::parse(&rawdoc! { "a": { "$in": listed } }).unwrap();
+    (0..6000).for_each(|number| assert_eq!(filter.matches(&rawdoc! { "a": value(number) }), Ok(number % 3 == 0)));
+}

@@ -67,6 +67,10 @@ impl ValueBuf {
 
     /// Readies a list for binary search. Of equal values, the first stays.
     pub(crate) fn sort_distinct(values: &mut Vec<Self>) {
+        if let Some(places) = crate::key::distinct_order(values) {
+            *values = places.into_iter().map(|place| Self(std::mem::take(&mut values[place].0))).collect();
+            return;
+        }
         values.sort_by(|a, b| a.view().compare(b.view()));
         values.dedup_by(|a, b| a.view().equals(b.view()));
     }
