@@ -69,3 +69,16 @@ def test_explain_shows_which_stages_run_in_the_groups(db, invoices):
     far = [{"$sort": {"_id": 1}}]
     explained = db.command("aggregate", invoices.name, pipeline=near + far, explain=True)
     assert explained["splitPipeline"] == {"shardsPart": near, "mergerPart": far}
+
+
+def test_distinct_takes_no_padded_name_for_a_position(db):
+    db.totals.insert_one({"years": [{"+1": 5}, {"+1": 7}]})
+    assert [db.totals.distinct(f"years.{name}") for name in ("01", "+1", "1")] == [[], [5, 7], [{"+1": 7}]]
+
+
+def test_a_group_ranks_by_a_path_through_an_array_as_a_sort_does(collection):
+    lines = [[{"kg": 1, "price": 9}, {"kg": 2, "price": 0}], [{"kg": 1, "price": 5}], [{"price": 1}, {"kg": 7, "price": 1}]]
+    collection.insert_many({"_id": id, "lines": it} for id, it in enumerate(lines))
+    for second, due in [("_id", [2, 0, 1]), ("lines.price", [2, 1, 0])]:
+        best = {"$topN": {"n": 3, "sortBy": {"lines.kg": 1, second: 1}, "output": "$_id"}}
+        assert collection.aggregate([{"$group": {"_id": None, "ids": best}}]).next()["ids"] == due

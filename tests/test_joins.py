@@ -210,3 +210,26 @@ def test_a_snapshot_session_stores_what_its_snapshot_shows(client, db, collectio
             collection.aggregate([{stage: report}], session=session)
             assert db[report].count_documents({}) == 3000
             collection.delete_many({"_id": {"$gte": 10}})
+
+
+def test_a_joins_variable_serves_where_a_constant_is_due(db):
+    db.orders.insert_one({"extras": [{"_id": 9}], "count": 1})
+    db.lines.insert_one({"_id": 1})
+    window = {"sortBy": {"_id": 1}, "output": {"first": {"$firstN": {"input": "$_id", "n": "$$count"}}}}
+    stages = [{"$unionWith": {"pipeline": [{"$documents": "$$extras"}]}}, {"$setWindowFields": window}]
+    join = {"from": "lines", "let": {"extras": "$extras", "count": "$count"}, "pipeline": stages, "as": "lines"}
+    assert db.orders.aggregate([{"$lookup": join}]).next()["lines"] == [{"_id": id, "first": [1]} for id in (1, 9)]
+
+
+def test_merge_inserts_names_that_are_no_paths(db):
+    documents = [{"_id": 1, "Invoice No.": 1}, {"_id": 2, "": 1}, {"_id": 3, "a": 1, "a.b": 1}]
+    db.imported.insert_many(documents)
+    db.imported.aggregate([{"$merge": "invoices"}])
+    assert list(db.invoices.find()) == documents
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("stage", ["$collStats", "$indexStats"])
+def test_statistics_in_a_union_are_refused_as_missing(db, stage):
+    with fails(238):
+        db.pallets.aggregate([{"$unionWith": {"coll": "trucks", "pipeline": [{stage: {}}]}}])

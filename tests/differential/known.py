@@ -36,6 +36,10 @@ def reason(case, layout, answer, peer):
         return "a compound index cannot hold two arrays, and MongoDB was given no index"
     if mentions("$bottom", "$bottomN") and (mentions("$unwind") or '"_id":0' in text) and is_small(case):
         return "$bottom may break a tie either way"
+    if mentions("$top", "$topN", "$bottom", "$bottomN") and re.search(r'"sortBy":\{[^}]*\.', text):
+        with newer_engine(peer):
+            if would_agree(command):
+                return "MongoDB's two engines rank a group's documents differently by a path through an array"
     with unoptimised(peer):
         # It leaves out the fields that no stage needs even so, unless one needs them all.
         if (
@@ -101,6 +105,15 @@ def unoptimised(peer):
         yield
     finally:
         peer.client.admin.command("configureFailPoint", "disablePipelineOptimization", mode="off")
+
+
+@contextlib.contextmanager
+def newer_engine(peer):
+    was = peer.client.admin.command("setParameter", internalQueryFrameworkControl="trySbeEngine")["was"]
+    try:
+        yield
+    finally:
+        peer.client.admin.command("setParameter", internalQueryFrameworkControl=was)
 
 
 def fails_to_convert(case, peer):

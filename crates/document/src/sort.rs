@@ -73,7 +73,7 @@ impl Sort {
         self.fields.iter().map(|field| &*field.path)
     }
 
-    /// As `key`, for `$top` and its kin, to which a path means what it does in an expression.
+    /// As `key`, for `$top` and its kin in a window, to which a path means what it does in an expression.
     pub(crate) fn key_of_expressions(&self, document: Value) -> Result<Vec<u8>> {
         let (key, arrays) = self.key_field_by_field(document);
         ensure!(arrays <= 1, BadValue, "cannot sort with keys that are parallel arrays");

@@ -77,6 +77,9 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
                     super::measured::check_place(&condition, index)?;
                     Box::new(Match { condition, has_holes: false })
                 }
+                "$collStats" | "$indexStats" if index == 0 && context.depth > 0 => {
+                    return Err(Error::unsupported(format_args!("{name} in a join or a union")));
+                }
                 "$skip" => Box::new(Skip(skip(operand)?)),
                 "$limit" => Box::new(Limit(limit(operand)?)),
                 "$count" => Box::new(Count::parse(operand)?),

@@ -33,6 +33,8 @@ enum Form {
     Replacement(RawDocumentBuf),
     Operators(Modifications),
     Pipeline(Vec<Reshape>),
+    /// Of a result of `$merge` whose names are no paths. It can still be inserted.
+    Malformed(crate::Error),
 }
 
 /// The time, for `$currentDate`, `$$NOW` and `$$CLUSTER_TIME`.
@@ -56,7 +58,10 @@ impl Update {
             let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
             let form = match update.kind {
                 Kind::Document if !update.is_operator() => Form::Replacement(crate::trusted(update.bytes).to_owned()),
-                Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
+                Kind::Document => match Modifications::parse(update, array_filters) {
+                    Err(error) if statement.get(Self::SUPPLIED).is_document() => Form::Malformed(error),
+                    parsed => Form::Operators(parsed?),
+                },
                 Kind::Array => {
                     ensure!(
                         array_filters.is_empty(),
@@ -146,6 +151,7 @@ impl Update {
     /// There is no filter when inserting.
     fn run(&self, document: Value, filter: Option<&Filter>, context: &UpdateContext) -> Result<RawDocumentBuf> {
         match &self.form {
+            Form::Malformed(error) => Err(error.clone()),
             Form::Replacement(replacement) => {
                 // A pipeline may make such names, since it has `$setField` to show that they are meant.
                 Value::from(replacement).fields().try_for_each(|(name, _)| check_top_level_name(name))?;

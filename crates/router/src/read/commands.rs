@@ -299,13 +299,17 @@ impl Distinct {
             (RawBsonRef::Document(document), [name, rest @ ..]) => {
                 field(document, name).map_or(Ok(()), |value| self.gather(value, rest))
             }
-            (RawBsonRef::Array(array), [name, rest @ ..]) => match name.parse() {
-                Ok(place) => array.get(place)?.map_or(Ok(()), |element| self.gather(element, rest)),
-                Err(_) => array.into_iter().try_for_each(|element| match element? {
-                    element @ RawBsonRef::Document(_) => self.gather(element, path),
-                    _ => Ok(()),
-                }),
-            },
+            // As in MongoDB, digits can only be a position, and `01` is none.
+            (RawBsonRef::Array(array), [name, rest @ ..])
+                if !name.is_empty() && name.bytes().all(|it| it.is_ascii_digit()) =>
+            {
+                let place = name.parse::<usize>().ok().filter(|_| *name == "0" || !name.starts_with('0'));
+                place.map_or(Ok(None), |place| array.get(place))?.map_or(Ok(()), |element| self.gather(element, rest))
+            }
+            (RawBsonRef::Array(array), _) => array.into_iter().try_for_each(|element| match element? {
+                element @ RawBsonRef::Document(_) => self.gather(element, path),
+                _ => Ok(()),
+            }),
             _ => Ok(()),
         }
     }
