@@ -84,7 +84,10 @@ fn align_one(
             }
         }
         Some(_) => {}
-        None => ensure!(replaces || wanted.look_up(target)?.is_none(), "the target has it already; --drop replaces it"),
+        None => {
+            ensure!(replaces || wanted.look_up(target)?.is_none(), "the target has it already; --drop replaces it");
+            file.selection().check_loses_no_zones(wanted, zones, target)?;
+        }
     }
     let zone_ranges = zones_to_carry(wanted, zones, target)?;
     record(file, &namespace, |carried| *carried = Carried::default())?;

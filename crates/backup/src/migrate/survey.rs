@@ -68,6 +68,17 @@ impl Selection {
         Ok(all)
     }
 
+    /// For a collection of the target's own that is about to be dropped, with its zones.
+    pub(super) fn check_loses_no_zones(&self, it: &Definition, zones: &ZoneRanges, target: &mut Client) -> Result<()> {
+        let namespace = it.namespace();
+        let is_unzoned = target.is_sharded && !self.exclude_zones && !zones.contains_key(&namespace);
+        ensure!(
+            !is_unzoned || it.zone_ranges(target)?.is_none_or(|ranges| ranges.is_empty()),
+            "{namespace}: the target has zones for it and the source has none, so --drop would lose them"
+        );
+        Ok(())
+    }
+
     /// The source's definitions, as the target is to have them.
     pub(super) fn list(&self, source: &mut Client, is_for_waybill: bool) -> Result<Vec<Definition>> {
         let mut definitions = Vec::new();
@@ -130,7 +141,8 @@ pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client
             problems.push(format!("{}: the target has it already; --drop replaces it", definition.namespace()));
         }
         problems.extend(rehearse(definition, target)?);
-        problems.extend(zones_to_carry(definition, &zones, target).err().map(|error| format!("{error:#}")));
+        let kept = args.selection.check_loses_no_zones(definition, &zones, target);
+        problems.extend(kept.and(zones_to_carry(definition, &zones, target)).err().map(|error| format!("{error:#}")));
     }
     target.change(SCRATCH, &rawdoc! {"dropDatabase": 1})?;
     eprintln!("Not carried: users and roles, the databases admin, config and local, and system collections.");
