@@ -24,6 +24,10 @@ impl Overfull {
         Ok(Self { is_stored: ids.is_some(), ids: ids.unwrap_or_default(), due: now })
     }
 
+    pub(crate) fn contains(&self, id: CollectionId) -> bool {
+        self.ids.contains(&id)
+    }
+
     pub(crate) fn add(&mut self, log: &mut Log, id: CollectionId, may_store: bool) {
         self.is_stored |= may_store;
         if self.ids.insert(id) {

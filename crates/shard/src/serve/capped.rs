@@ -108,8 +108,17 @@ pub(super) fn plan_room(
     new: Option<&Document>,
 ) -> Result<Room> {
     let (evictions, is_enough) = plan_evictions(env, log, data, txns, context, new)?;
-    let may_store = !is_enough && VersionGate::OVERFULL.is_open_at(version::of_group(log.view(context.store))?);
+    let may_store = !is_enough && stores_overfull(log, context)?;
     Ok(Room { collection: context.collection.id(), evictions, is_enough, may_store })
+}
+
+/// Whether an earlier insert may have evictions to come. Without the row, an earlier primary's are unknown.
+pub(super) fn may_owe_room(log: &Log, data: &Data, context: Context<'_>) -> Result<bool> {
+    Ok(data.overfull().contains(context.collection.id()) || !stores_overfull(log, context)?)
+}
+
+fn stores_overfull(log: &Log, context: Context<'_>) -> Result<bool> {
+    Ok(VersionGate::OVERFULL.is_open_at(version::of_group(log.view(context.store))?))
 }
 
 /// Takes a step in each collection whose last insert has not had all its room.

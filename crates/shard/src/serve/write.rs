@@ -138,8 +138,9 @@ fn run_alone(
         if let Some(result) = receipt.filter(|_| !confirms) {
             env.counters_mut().replayed_statements += 1;
             let stops = write.ordered && result.is_error();
-            // An earlier primary may not have got to the end of that.
-            progress.must_trim = collection.cap.is_some() && capped::makes_room(change, &result);
+            progress.must_trim = collection.cap.is_some()
+                && capped::makes_room(change, &result)
+                && capped::may_owe_room(log, data, context)?;
             progress.results.push(result);
             if stops {
                 break;

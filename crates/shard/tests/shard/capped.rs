@@ -23,6 +23,12 @@ fn full_log() -> Primary {
     primary
 }
 
+fn finalised(mut primary: Primary) -> Primary {
+    primary.shard.tune(&ShardConfig { rows_per_turn: 64, required_format: NEWEST_FORMAT, ..ShardConfig::default() });
+    primary.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    primary
+}
+
 /// It leaves room for ten entries.
 fn report() -> Change {
     insert(rawdoc! { "_id": -1, "text": "x".repeat(((ENTRIES - 12) * ENTRY_BYTES) as usize) })
@@ -91,9 +97,7 @@ fn of_two_upserts_with_long_searches_one_inserts() {
 
 #[test]
 fn a_successor_makes_the_rest_of_the_room_unasked() {
-    let mut primary = full_log();
-    primary.shard.tune(&ShardConfig { rows_per_turn: 64, required_format: NEWEST_FORMAT, ..ShardConfig::default() });
-    primary.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    let mut primary = finalised(full_log());
     let request = primary.alone(report());
     primary.send(request);
     while ids(&mut primary, rawdoc! { "_id": -1 }).is_empty() {
@@ -121,4 +125,14 @@ fn an_upserts_long_search_misses_no_match_that_passes_behind_it() {
         primary.write(mark(ENTRIES - 1, false));
         assert!(matches!(result(primary.await_answer(upsert)), StatementResult::Done { matched: true, .. }));
     }
+}
+
+#[test]
+fn a_late_copy_of_an_insert_evicts_nothing() {
+    let mut primary = finalised(full_log());
+    let request = primary.alone(insert(rawdoc! { "_id": ENTRIES }));
+    primary.call(request.clone()).unwrap();
+    primary.write(update(rawdoc! { "_id": ENTRIES }, rawdoc! { "$set": { "text": "x".repeat(100) } }));
+    assert!(!result(primary.call(request)).is_error());
+    assert_eq!(ids(&mut primary, rawdoc! {}).len(), ENTRIES as usize);
 }
