@@ -42,6 +42,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
 | [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
 | [A failed export looked whole, and replaced a collection with a part](backups/bug-failed_export_through_a_pipe_replaces_a_collection_with_part.md) | 2027-01-09 | fixed |
+| [A failed import's late `$out` emptied a time series in MongoDB](backups/bug-late_overwrite_of_a_failed_import_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
 | [A file with semicolons was split at its decimal commas](backups/bug-import_splits_a_semicolon_file_at_its_decimal_commas.md) | 2027-01-09 | fixed |
 | [A good export kept the mark of a failed one](backups/bug-good_export_keeps_the_mark_of_a_failed_one.md) | 2027-01-09 | fixed |
 | [A killed cut-over never resumed, and the next said that it was done](backups/bug-killed_cut_over_never_resumes_and_says_done.md) | 2027-01-09 | fixed |
@@ -52,17 +53,35 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A lost group's restore skipped a document whose twin was newer](backups/bug-lost_group_restore_skips_a_document_whose_twin_is_newer.md) | 2027-01-09 | fixed |
 | [A lost group's restore skipped documents that got their shard key later](backups/bug-lost_group_restore_skips_documents_that_got_their_shard_key_later.md) | 2027-01-09 | fixed |
 | [A lost group's restore undid a deletion made after the loss](backups/bug-lost_group_restore_undoes_a_deletion_made_after_the_loss.md) | 2027-01-09 | fixed |
+| [A lost group's restore undid its successor's first deletions](backups/bug-lost_group_restore_undoes_deletions_made_as_the_loss_is_accepted.md) | 2027-01-09 | fixed |
+| [A lost reply doubled a time series in a lone MongoDB](backups/bug-lost_reply_doubles_a_time_series_in_a_lone_mongodb.md) | 2027-01-09 | fixed |
 | [A lost reply failed the import of a time series](backups/bug-lost_reply_fails_the_import_of_a_time_series.md) | 2027-01-09 | fixed |
+| [A migration ended while MongoDB was running a `$out`](backups/bug-migration_ends_when_mongodb_is_running_an_out.md) | 2027-01-09 | fixed |
+| [A migration never resumed after a new index](backups/bug-migration_never_resumes_after_a_new_index.md) | 2027-01-09 | fixed |
+| [A migration never resumed after unique keys were renumbered](backups/bug-migration_never_resumes_after_unique_keys_are_renumbered.md) | 2027-01-09 | fixed |
+| [A migration never resumed after views were redefined](backups/bug-migration_never_resumes_after_views_are_redefined.md) | 2027-01-09 | fixed |
+| [A migration refused a time series whose index was renamed](backups/bug-migration_refuses_a_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
 | [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
+| [A migration to MongoDB never resumed after an index was renamed](backups/bug-migration_to_mongodb_never_resumes_after_an_index_is_renamed.md) | 2027-01-09 | fixed |
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
+| [A part of a restore waited for ever](backups/bug-part_of_a_restore_waits_for_ever_once_the_first_has_finished.md) | 2027-01-09 | fixed |
+| [A paused part made a finished restore unfinished](backups/bug-paused_part_unfinishes_a_finished_restore.md) | 2027-01-09 | fixed |
 | [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
+| [A restore discarded zones that were set while it loaded](backups/bug-restore_discards_zones_that_were_set_while_it_loaded.md) | 2027-01-09 | fixed |
 | [A restore killed as it tidied up erased later writes](backups/bug-restore_killed_as_it_tidies_up_erases_later_writes.md) | 2027-01-09 | fixed |
 | [A restore that had been given up was carried on](backups/bug-restore_that_was_given_up_later_restores_only_some_collections.md) | 2027-01-09 | fixed |
 | [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
 | [A restore to a second took users from after it](backups/bug-restore_to_a_second_takes_users_from_after_it.md) | 2027-01-09 | fixed |
+| [A restore to a time lacked the collection that a transaction had made](backups/bug-restore_to_a_time_has_half_of_a_transaction_that_made_a_collection.md) | 2027-01-09 | fixed |
 | [A restore to a time left out a collection for its name](backups/bug-restore_to_a_time_leaves_out_a_collection_for_its_name.md) | 2027-01-09 | fixed |
 | [A restore to a time took a placeholder for the collection](backups/bug-restore_to_a_time_takes_a_placeholder_for_the_collection.md) | 2027-01-09 | fixed |
+| [A restore whose parts were dropped did nothing](backups/bug-restore_whose_parts_were_dropped_says_restored_and_does_nothing.md) | 2027-01-09 | fixed |
+| [A restore's late command made later commits unknown](backups/bug-late_command_of_a_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A resumed restore erased writes to the collections that it had restored](backups/bug-resumed_restore_erases_writes_to_restored_collections.md) | 2027-01-09 | fixed |
+| [A resumed restore left a renamed collection without expiry](backups/bug-resumed_restore_leaves_a_renamed_collection_without_expiry.md) | 2027-01-09 | fixed |
+| [A resumed restore made a kept commit unknown](backups/bug-resumed_restore_makes_a_kept_commit_unknown.md) | 2027-01-09 | fixed |
+| [A resumed restore to a time erased writes after a new base](backups/bug-resumed_restore_to_a_time_erases_writes_after_a_new_base.md) | 2027-01-09 | fixed |
+| [A stopped migration's late delete erased documents after the cut-over](backups/bug-stopped_migrations_late_delete_erases_documents_after_the_cut_over.md) | 2027-01-09 | fixed |
 | [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
@@ -76,7 +95,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import made MongoDB's time series ordinary](backups/bug-import_drop_makes_mongodbs_time_series_ordinary.md) | 2027-01-09 | fixed |
 | [An import read a point between thousands as a decimal one](backups/bug-import_reads_a_thousands_point_as_a_decimal_one.md) | 2027-01-09 | fixed |
 | [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
+| [An import refused the twins of its own export](backups/bug-import_refuses_the_twins_of_its_own_export.md) | 2027-01-09 | fixed |
 | [An import replaced a collection without its unique index](backups/bug-import_drop_replaces_a_collection_without_its_unique_index.md) | 2027-01-09 | fixed |
+| [An import replaced a name that a restore had closed](backups/bug-import_drop_replaces_a_name_that_a_restore_has_closed.md) | 2027-01-09 | fixed |
 | [An import replaced a time series with its raw buckets](backups/bug-import_replaces_a_time_series_with_its_raw_buckets.md) | 2027-01-09 | fixed |
 | [An import said that it had replaced MongoDB's time series, and had not](backups/bug-import_drop_says_done_and_replaces_no_time_series_in_mongodb.md) | 2027-01-09 | fixed |
 | [An import split a semicolon file with no header at its commas](backups/bug-import_splits_a_headless_semicolon_file_at_its_commas.md) | 2027-01-09 | fixed |
@@ -92,6 +113,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [The archiver reported health after its store was emptied](backups/bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md) | 2027-01-09 | fixed |
 | [The archiver reported health beside an unfinished restore](backups/bug-archiver_reports_health_beside_an_unfinished_restore.md) | 2027-01-09 | fixed |
 | [The quotation marks of a TSV file were stored](backups/bug-import_stores_the_quotes_of_a_tsv_file.md) | 2027-01-09 | fixed |
+| [Times after a lost segment were offered](backups/bug-list_times_offers_times_after_a_lost_segment.md) | 2027-01-09 | fixed |
+| [With a slow store, the archiver never looked for its base again](backups/bug-archiver_with_a_slow_store_never_looks_again_for_its_base.md) | 2027-01-09 | fixed |
+| [`import --drop` never replaced a time series whose index was renamed](backups/bug-import_drop_never_replaces_mongodbs_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
+| [`import --drop` showed every view empty meanwhile](backups/bug-import_drop_shows_every_view_empty_meanwhile.md) | 2027-01-09 | fixed |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 
 ## Catalog
@@ -122,6 +147,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`collMod` and `dropIndexes` stayed half done](catalog/bug-coll_mod_left_half_done.md) | 2027-01-05 | fixed |
 | [`dropDatabase` kept a write and removed a later one](catalog/bug-drop_database_keeps_an_earlier_write.md) | 2027-01-05 | fixed |
 | [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
+| [A `$merge` on a unique key waited for the catalog's election](catalog/bug-merge_on_a_unique_key_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A router called an uncapped collection capped for good](catalog/bug-router_calls_an_uncapped_collection_capped_for_good.md) | 2027-01-09 | fixed |
+| [A router refused the natural order of a new capped collection](catalog/bug-router_refuses_the_natural_order_of_a_new_capped_collection.md) | 2027-01-09 | fixed |
+| [Inserts into a transaction's new collection waited for the catalog](catalog/bug-collection_made_in_a_transaction_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [The same time series could not be created again](catalog/bug-same_time_series_cannot_be_created_again.md) | 2027-01-09 | fixed |
+| [`$out` could not replace a time series whose first index had been changed](catalog/bug-out_cannot_replace_a_time_series_with_its_own_index.md) | 2027-01-09 | fixed |
+| [`explain` failed on a view that had been a collection](catalog/bug-explain_fails_on_a_view_that_was_a_collection.md) | 2027-01-09 | fixed |
 
 ## Clocks
 
@@ -145,20 +177,35 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two entries of a global index that collided hid a document](indexes/bug-colliding_entries_hide_a_document.md) | 2027-01-05 | fixed |
 | [`$out` threw away its target's new index and validator](indexes/bug-out_discards_new_unique_index.md) | 2027-01-05 | fixed |
 | [`createIndexes` was told that it had failed, though its index lived on in another database](indexes/bug-create_indexes_misses_an_heir_in_another_database.md) | 2027-01-05 | fixed |
+| [A `commitQuorum` of four was accepted by a group of three](indexes/bug-commit_quorum_above_a_groups_size_is_accepted.md) | 2027-01-09 | fixed |
 | [A conversion in a mixed cluster said unique, and was not](indexes/bug-conversion_in_a_mixed_cluster_says_unique_and_is_not.md) | 2027-01-09 | fixed |
+| [A deletion after the upgrade left index entries behind](indexes/bug-deletion_after_an_upgrade_leaves_index_entries_behind.md) | 2027-01-09 | fixed |
+| [A duplicate key error named a free value](indexes/bug-duplicate_key_error_names_a_free_value.md) | 2027-01-09 | fixed |
 | [A hashed index expired documents](indexes/bug-hashed_ttl_index_deletes_what_mongodb_keeps.md) | 2027-01-09 | fixed |
+| [A hinted index of two places lost matches](indexes/bug-hinted_index_of_two_places_loses_matches.md) | 2027-01-09 | fixed |
+| [A hinted special index lost matches](indexes/bug-hinted_wildcard_index_loses_matches.md) | 2027-01-09 | fixed |
 | [A leftover copy of a named TTL index went on deleting](indexes/bug-leftover_copy_of_a_named_ttl_index_goes_on_deleting.md) | 2027-01-09 | fixed |
+| [A move back failed a snapshot's hinted read](indexes/bug-move_back_fails_a_snapshots_hinted_read.md) | 2027-01-09 | fixed |
 | [A new shard key passed `prepareUnique`](indexes/bug-new_shard_key_passes_prepare_unique.md) | 2027-01-09 | fixed |
 | [A refused conversion expired another collection's documents](indexes/bug-refused_conversion_expires_another_collections_documents.md) | 2027-01-09 | fixed |
 | [A repeated conversion dropped the only unique index](indexes/bug-repeated_conversion_drops_the_only_unique_index.md) | 2027-01-09 | fixed |
+| [A search changed its meaning when its index was replaced](indexes/bug-text_cursor_ends_early_when_its_index_is_replaced.md) | 2027-01-09 | fixed |
+| [A search missed the words around a middle dot](indexes/bug-text_search_misses_words_around_a_middle_dot.md) | 2027-01-09 | fixed |
 | [A snapshot lost a document once its index was made unique](indexes/bug-snapshot_loses_a_document_once_its_index_is_made_unique.md) | 2027-01-09 | fixed |
+| [A text index read the language of an unindexed subdocument](indexes/bug-text_index_reads_the_language_of_an_unindexed_subdocument.md) | 2027-01-09 | fixed |
+| [A time series refused a hint by time](indexes/bug-hint_by_time_is_refused_in_a_time_series.md) | 2027-01-09 | fixed |
+| [A transaction's nearest places changed with their index](indexes/bug-transactions_nearest_places_change_with_their_index.md) | 2027-01-09 | fixed |
+| [A transaction's text search changed with its index](indexes/bug-transactions_text_search_changes_with_its_index.md) | 2027-01-09 | fixed |
 | [An index dropped during its conversion went on expiring](indexes/bug-index_dropped_during_its_conversion_goes_on_expiring.md) | 2027-01-09 | fixed |
 | [An interrupted conversion kept the old lifetime](indexes/bug-interrupted_conversion_keeps_the_old_lifetime.md) | 2027-01-09 | fixed |
 | [An old primary hid a document from a snapshot after a conversion](indexes/bug-old_primary_hides_a_document_from_a_snapshot_after_a_conversion.md) | 2027-01-09 | fixed |
 | [An old router hid a converted index, and dropped its lifetime](indexes/bug-old_router_hides_a_converted_index_and_drops_its_lifetime.md) | 2027-01-09 | fixed |
 | [An open transaction passed `prepareUnique`](indexes/bug-open_transaction_passes_prepare_unique.md) | 2027-01-09 | fixed |
+| [An unused index put a capped collection out of order](indexes/bug-unused_index_puts_a_capped_collection_out_of_order.md) | 2027-01-09 | fixed |
 | [Making an index unique undid a longer lifetime](indexes/bug-unique_conversion_undoes_a_longer_lifetime.md) | 2027-01-09 | fixed |
+| [`collMod` killed open cursors](indexes/bug-coll_mod_kills_open_cursors.md) | 2027-01-09 | fixed |
 | [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
+| [`validate` called a sound capped collection invalid](indexes/bug-validate_calls_a_sound_capped_collection_invalid.md) | 2027-01-09 | fixed |
 
 ## Limits
 
@@ -197,11 +244,30 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
 | [A request that never ended took a second worker](limits/bug-resent_request_takes_a_second_worker.md) | 2027-01-08 | fixed |
 | [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
+| [A batch of sorting pushes deposed a primary](limits/bug-batch_of_sorting_pushes_deposes_a_primary.md) | 2027-01-09 | fixed |
+| [A capped collection refused a document of 16 MiB](limits/bug-capped_collection_refuses_a_document_of_16_mib.md) | 2027-01-09 | fixed |
+| [A collated `$in` failed on one large document](limits/bug-collated_in_fails_on_one_large_document.md) | 2027-01-09 | fixed |
+| [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | fixed |
+| [A large transaction deposed its primary](limits/bug-large_transaction_deposes_its_primary.md) | 2027-01-09 | fixed |
+| [A large update with images deposed a primary of five](limits/bug-large_update_with_images_deposes_a_primary_of_five.md) | 2027-01-09 | fixed |
+| [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
+| [An insert that timed out left a capped collection past its cap](limits/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | fixed |
+| [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | open |
+| [Checking one command's rights froze a router](limits/bug-checking_rights_freezes_a_router.md) | 2027-01-09 | fixed |
+| [Granting roles escaped a database's room for users](limits/bug-granting_roles_escapes_a_databases_room_for_users.md) | 2027-01-09 | fixed |
 | [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
 | [One collated string deposed a primary](limits/bug-one_collated_string_deposes_a_primary.md) | 2027-01-09 | fixed |
+| [One large event filled a router's memory](limits/bug-one_large_event_fills_a_routers_memory.md) | 2027-01-09 | fixed |
 | [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
+| [Open transactions' reads filled a router](limits/bug-open_transactions_reads_fill_a_router.md) | 2027-01-09 | fixed |
 | [Some shapes that 0.3.0 indexed are refused](limits/bug-shapes_that_the_last_release_indexed_are_refused.md) | 2027-01-09 | open |
+| [Streams that caught up together stopped a group](limits/bug-streams_that_catch_up_together_stop_the_group.md) | 2027-01-09 | fixed |
+| [Streams were ended for memory that they shared](limits/bug-streams_die_for_memory_that_they_share.md) | 2027-01-09 | fixed |
+| [Tailable cursors escaped the limit on memory](limits/bug-tailable_cursors_escape_the_limit_on_memory.md) | 2027-01-09 | fixed |
+| [The users of a large role kept an idle router stalled](limits/bug-users_of_a_large_role_keep_a_router_stalled.md) | 2027-01-09 | fixed |
+| [Writes that waited for a lock filled a primary](limits/bug-writes_that_wait_for_a_lock_fill_a_primary.md) | 2027-01-09 | fixed |
+| [`rolesInfo` froze a router and filled its memory](limits/bug-roles_info_freezes_a_router_and_fills_its_memory.md) | 2027-01-09 | fixed |
 
 ## Lost groups
 
@@ -236,33 +302,41 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A `$merge` across a move and a loss succeeded with a part](lost-groups/bug-merge_across_a_move_and_a_loss_succeeds_with_a_part.md) | 2027-01-09 | fixed |
 | [A backup called a write that was reported late aborted](lost-groups/bug-backup_calls_a_write_that_was_reported_late_aborted.md) | 2027-01-09 | fixed |
 | [A backup left out a range whose move the catalog had forgotten](lost-groups/bug-backup_leaves_out_a_range_whose_move_the_catalog_forgot.md) | 2027-01-09 | fixed |
+| [A catalog that forgot a removal was never reconciled](lost-groups/bug-catalog_that_forgot_a_removed_group_is_never_reconciled.md) | 2027-01-09 | fixed |
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
+| [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
-| [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | open |
+| [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | fixed |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
 | [A retry ran again though its router had reported it](lost-groups/bug-retry_runs_again_though_its_router_has_reported_it.md) | 2027-01-09 | fixed |
+| [A retry that only a dead router knew of runs again](lost-groups/bug-retry_known_only_to_a_dead_router_runs_again.md) | 2027-01-09 | open |
 | [A second restore of a lost group passed over a new doubt](lost-groups/bug-lost_group_restore_run_again_skips_a_doubt_in_silence.md) | 2027-01-09 | fixed |
-| [A slow router calls a restored commit transient](lost-groups/bug-restored_commit_is_called_transient_by_a_slow_router.md) | 2027-01-09 | open |
+| [A slow router calls a restored commit transient](lost-groups/bug-restored_commit_is_called_transient_by_a_slow_router.md) | 2027-01-09 | fixed |
 | [A snapshot from before a loss missed a new collection](lost-groups/bug-snapshot_from_before_a_loss_misses_a_new_collection.md) | 2027-01-09 | fixed |
 | [A status turns from committed to aborted after a loss](lost-groups/bug-status_turns_from_committed_to_aborted_after_a_loss.md) | 2027-01-09 | fixed |
 | [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A token from a lost history skipped writes after a vouching](lost-groups/bug-token_from_lost_history_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
+| [A transaction that was lost whole stayed committed on its router](lost-groups/bug-lost_group_restore_leaves_an_erased_transaction_committed.md) | 2027-01-09 | fixed |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
+| [A vouched group waited for another, if a sharding was unfinished](lost-groups/bug-vouched_group_serves_nothing_while_another_group_is_down.md) | 2027-01-09 | fixed |
 | [A vouching doubled a range that had moved](lost-groups/bug-vouching_doubles_a_range_that_had_moved.md) | 2027-01-09 | fixed |
 | [A vouching left a unique index unenforced](lost-groups/bug-vouching_leaves_a_unique_index_unenforced.md) | 2027-01-09 | fixed |
+| [A whole restore left its own commits unknown](lost-groups/bug-whole_restore_after_a_lost_groups_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A write after a vouching went into a dropped collection](lost-groups/bug-write_after_vouching_goes_into_a_dropped_collection.md) | 2027-01-09 | fixed |
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
 | [An adopted global index lacked a vouched group's entries](lost-groups/bug-adopted_global_index_lacks_a_vouched_groups_entries.md) | 2027-01-09 | fixed |
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
 | [An election of the catalog just after a loss stalls healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | open |
-| [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | open |
+| [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
+| [Sharding an emptied collection said that writes were given up](lost-groups/bug-sharding_an_emptied_collection_says_writes_were_given_up.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
+| [The repair of one collection called half of a transaction committed](lost-groups/bug-lost_group_restore_of_one_collection_calls_half_committed.md) | 2027-01-09 | fixed |
 | [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
@@ -281,6 +355,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
+| [Statistics left out a capped collection's limits](operations/bug-statistics_leave_out_a_capped_collections_limits.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -324,11 +399,51 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`onError` replaced good dates](queries/bug-wrong_answers_dates-unread-forms.md) | 2027-01-05 | fixed |
 | [`system.views` and `admin.system.users` read as empty](queries/bug-wrong_answers_validators_and_views-system-collections.md) | 2027-01-05 | fixed |
 | [A `$merge` into a capped collection lost its last result](queries/bug-merge_into_a_capped_collection_loses_its_last_result.md) | 2027-01-09 | fixed |
+| [A `bulkWrite` failed whole after writing a part](queries/bug-bulk_write_fails_whole_after_writing_a_part.md) | 2027-01-09 | fixed |
+| [A `distanceField` within an array was lost](queries/bug-distance_field_within_an_array_differs.md) | 2027-01-09 | fixed |
+| [A `distanceMultiplier` of zero lost the order](queries/bug-zero_distance_multiplier_loses_the_order.md) | 2027-01-09 | fixed |
+| [A `modify` event left out what was turned off](queries/bug-modify_event_leaves_out_what_changed.md) | 2027-01-09 | fixed |
+| [A cut-off router held a stream for its whole wait](queries/bug-cut_off_router_holds_a_stream_for_its_whole_wait.md) | 2027-01-09 | fixed |
+| [A database's stream missed the documents that were renamed into it](queries/bug-database_stream_misses_documents_renamed_into_it.md) | 2027-01-09 | fixed |
+| [A document that the search excluded had a score](queries/bug-text_score_is_given_to_a_document_that_the_search_excludes.md) | 2027-01-09 | fixed |
+| [A filter saw the hidden field of a score](queries/bug-filter_sees_the_hidden_field_of_a_score.md) | 2027-01-09 | fixed |
+| [A filter that matches nothing let a union's documents through](queries/bug-match_of_nothing_moves_before_a_union.md) | 2027-01-09 | fixed |
+| [A filtered stream that was behind could not be resumed in time](queries/bug-filtered_stream_that_is_behind_never_resumes.md) | 2027-01-09 | fixed |
+| [A join could not read a view's scores](queries/bug-join_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
+| [A join refused its variable where a constant is due](queries/bug-join_refuses_its_variable_where_a_constant_is_due.md) | 2027-01-09 | fixed |
+| [A line that ended on another did not intersect it](queries/bug-lines_that_touch_do_not_intersect.md) | 2027-01-09 | fixed |
+| [A measurement without a date passed when validation was bypassed](queries/bug-measurement_without_a_date_passes_with_validation_bypassed.md) | 2027-01-09 | fixed |
+| [A place filter matched any pair in a subdocument](queries/bug-place_filter_matches_any_pair_in_a_subdocument.md) | 2027-01-09 | fixed |
+| [A query of a view could not read its scores](queries/bug-query_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
+| [A shard key of `undefined` ended every stream with `updateLookup`](queries/bug-lookup_of_an_undefined_shard_key_ends_a_stream_for_good.md) | 2027-01-09 | fixed |
+| [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
+| [A stream that resumed inside a split event repeated it](queries/bug-stream_resumed_inside_a_split_event_repeats_it.md) | 2027-01-09 | fixed |
+| [A tailable cursor that was opened empty skipped documents](queries/bug-tailable_cursor_opened_empty_skips_documents_silently.md) | 2027-01-09 | fixed |
+| [A time series split a sensor by the order of its fields](queries/bug-time_series_splits_a_sensor_by_the_order_of_its_fields.md) | 2027-01-09 | fixed |
+| [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
+| [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
 | [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
+| [An excluded event's missing image ended a stream](queries/bug-required_image_of_an_excluded_event_ends_a_stream.md) | 2027-01-09 | fixed |
+| [An upsert into a capped collection missed every match](queries/bug-upsert_into_a_capped_collection_misses_every_match.md) | 2027-01-09 | fixed |
+| [An upserting `updateMany` never ended under a collation](queries/bug-update_many_with_upsert_never_ends_under_a_collation.md) | 2027-01-09 | fixed |
+| [Dropping an emptied database ended no stream](queries/bug-drop_of_an_emptied_database_invalidates_no_stream.md) | 2027-01-09 | fixed |
+| [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
+| [Statistics in a union were called a mistake](queries/bug-statistics_in_a_union_are_called_a_mistake.md) | 2027-01-09 | fixed |
+| [Streams showed indexes that nobody made](queries/bug-streams_show_indexes_that_nobody_made.md) | 2027-01-09 | fixed |
+| [With logins, an event's `lsid` was not the driver's](queries/bug-event_names_another_session_than_its_drivers.md) | 2027-01-09 | fixed |
 | [`$merge` applied its results out of order](queries/bug-merge_applies_its_results_out_of_order.md) | 2027-01-09 | fixed |
+| [`$merge` could not insert a name that ends in a dot](queries/bug-merge_cannot_insert_a_name_that_ends_in_a_dot.md) | 2027-01-09 | fixed |
 | [`$merge` made duplicates once its index was dropped](queries/bug-merge_makes_duplicates_once_its_index_is_dropped.md) | 2027-01-09 | fixed |
 | [`$merge` was many times slower until an upgrade was finalised](queries/bug-merge_is_many_times_slower_until_an_upgrade_is_finalised.md) | 2027-01-09 | fixed |
 | [`$merge`'s pipeline used the target's collation](queries/bug-merge_pipeline_uses_the_wrong_collation.md) | 2027-01-09 | fixed |
+| [`$out` with `timeseries` was called a mistake](queries/bug-out_to_a_time_series_is_called_a_mistake.md) | 2027-01-09 | fixed |
+| [`$top` could not sort by a score](queries/bug-top_by_text_score_is_refused.md) | 2027-01-09 | fixed |
+| [`$top` ranked by a path through an array unlike `$sort`](queries/bug-top_ranks_by_a_path_through_an_array_unlike_sort.md) | 2027-01-09 | fixed |
+| [`distinct` read a padded name as a position](queries/bug-distinct_reads_a_padded_name_as_a_position.md) | 2027-01-09 | fixed |
+| [`dropDatabase` was shown after a write that survived it](queries/bug-drop_database_event_follows_a_write_that_survives.md) | 2027-01-09 | fixed |
+| [`findAndModify` projected without the default collation](queries/bug-find_and_modify_projects_without_the_default_collation.md) | 2027-01-09 | fixed |
+| [`showSystemEvents` was called a misspelling](queries/bug-stream_of_system_events_is_called_a_mistake.md) | 2027-01-09 | fixed |
+| [`updateLookup` gave a twin](queries/bug-update_lookup_gives_another_document.md) | 2027-01-09 | fixed |
 
 ## Replication
 
@@ -350,13 +465,16 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
 | [A history that was given up passes for having caught up](replication/bug-given_up_history_passes_for_caught_up.md) | 2027-01-09 | fixed |
+| [A lost group with a replaced member could not be formed again](replication/bug-lost_group_with_a_replaced_member_cannot_be_formed_again.md) | 2027-01-09 | fixed |
 | [A new router followed the replaced machines of a group that was once vouched for](replication/bug-new_router_follows_replaced_machines_of_a_group_once_vouched_for.md) | 2027-01-09 | fixed |
 | [A primary that stalled in step with its heartbeat kept the lead](replication/bug-primary-stalls-in-step-with-its-heartbeat.md) | 2027-01-09 | fixed |
 | [A replaced machine and two failed disks elected as the group that they once were](replication/bug-replaced_machine_and_two_failed_disks_of_five_lose_writes.md) | 2027-01-09 | fixed |
 | [A replaced node took its place back from an empty directory](replication/bug-replaced_node_takes_its_place_back_from_an_empty_directory.md) | 2027-01-09 | fixed |
+| [A restarted peer let an old machine turn out its successor](replication/bug-restarted_peer_lets_an_old_machine_turn_out_its_successor.md) | 2027-01-09 | fixed |
 | [A resync passed over slow donors for ever](replication/bug-resync_passes_over_slow_donors_for_ever.md) | 2027-01-09 | fixed |
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
+| [A sound disk was wiped after a brief start and a missed change](replication/bug-sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.md) | 2027-01-09 | fixed |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
 | [An old machine turned out its successor during an election](replication/bug-old_machine_turns_out_its_successor_during_an_election.md) | 2027-01-09 | fixed |
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
@@ -397,6 +515,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two copies were refused, and a third went on](retries/bug-outranked-miss-is-found-later.md) | 2027-01-05 | fixed |
 | [Writes that found no collection kept it from being made](retries/bug-misses_keep_a_collection_from_being_made.md) | 2027-01-05 | fixed |
 | [A batch that a text search stopped goes on in a late copy](retries/bug-batch_stopped_by_a_text_search_goes_on_in_a_late_copy.md) | 2027-01-09 | fixed |
+| [A late copy of an insert evicted from a capped collection](retries/bug-late_copy_of_an_insert_evicts_from_a_capped_collection.md) | 2027-01-09 | fixed |
 | [A look at a commit waits for the catalog](retries/bug-look_at_a_commit_waits_for_the_catalog.md) | 2027-01-09 | fixed |
 | [A reserved number takes effect twice](retries/bug-reserved_number_takes_effect_twice.md) | 2027-01-09 | fixed |
 | [A write that was called aborted makes its collection](retries/bug-write_that_was_called_aborted_makes_its_collection.md) | 2027-01-09 | fixed |
@@ -427,10 +546,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Not even `root` could change the balancer through `config`](security/bug-root_cannot_change_the_balancer_through_config.md) | 2027-01-09 | fixed |
 | [One `--set` flag discarded all of `WAYBILL_SET`](security/bug-set_flag_discards_the_settings_of_the_environment.md) | 2027-01-09 | fixed |
 | [Refused commands erased the audit log](security/bug-refused_indexes_overflow_and_erase_the_audit_log.md) | 2027-01-09 | fixed |
+| [Revoking a wider role killed a stream that was still allowed](security/bug-revoking_a_wider_role_kills_a_stream_that_is_still_allowed.md) | 2027-01-09 | fixed |
 | [The bounds of a `2d` index showed numbers to `dbAdmin`](security/bug-bounds_of_a_2d_index_show_documents_to_db_admin.md) | 2027-01-09 | fixed |
 | [The limit on work showed what a view hides](security/bug-limit_on_work_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` counted matches among what a view hides](security/bug-explain_counts_matches_among_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` with `min` and `max` showed a hidden field](security/bug-explain_with_min_and_max_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
+| [`migrate --drop` took a collection out of its zones](security/bug-migration_with_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
 
@@ -484,8 +605,20 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster remove-group` drained another cluster's group](sharding/bug-remove_group_asks_another_cluster.md) | 2027-01-05 | fixed |
 | [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
+| [A collated time series could not be sharded by its own fields](sharding/bug-collated_time_series_cannot_be_sharded.md) | 2027-01-09 | fixed |
+| [A drain of many collections took quadratic time](sharding/bug-drain_of_many_collections_takes_quadratic_time.md) | 2027-01-09 | fixed |
+| [A drain rested for a day after one kill](sharding/bug-drain_rests_a_day_after_one_kill.md) | 2027-01-09 | fixed |
+| [A move changed which collated twin was read](sharding/bug-move_changes_which_collated_twin_is_read.md) | 2027-01-09 | fixed |
+| [A move changed which twin `$first` met](sharding/bug-move_changes_which_twin_a_group_stage_meets_first.md) | 2027-01-09 | fixed |
+| [A move's copy refused a free collated `_id`](sharding/bug-moves_copy_refuses_a_free_collated_id.md) | 2027-01-09 | fixed |
 | [A new primary's pins held every range](sharding/bug-inherited-pins-hold-every-range.md) | 2027-01-09 | fixed |
+| [A new shard key made two of one collated `_id`](sharding/bug-new_shard_key_makes_two_of_one_collated_id.md) | 2027-01-09 | fixed |
+| [A new shard key waited for a whole move](sharding/bug-new_shard_key_waits_for_a_whole_move.md) | 2027-01-09 | fixed |
 | [A refused sharding left its unique index](sharding/bug-refused_sharding_leaves_its_unique_index.md) | 2027-01-09 | fixed |
+| [Racing removals left a zone with no group](sharding/bug-racing_removals_leave_a_zone_with_no_group.md) | 2027-01-09 | fixed |
+| [Racing upserts by a collated shard key each inserted](sharding/bug-collated_upserts_with_the_shard_key_race.md) | 2027-01-09 | fixed |
+| [Racing upserts by the shard key's subdocument each inserted](sharding/bug-upserts_by_the_shard_keys_subdocument_race.md) | 2027-01-09 | fixed |
+| [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
 
 ## Storage
 
@@ -555,8 +688,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
 | [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |
+| [A transaction committed duplicates despite its own unique index](transactions/bug-transaction_commits_duplicates_despite_its_own_unique_index.md) | 2027-01-09 | fixed |
 | [A transaction that begins with a status is run again for two minutes](transactions/bug-transaction_that_begins_with_a_status_reruns_for_two_minutes.md) | 2027-01-09 | fixed |
+| [A transaction's cursor gave a document again](transactions/bug-transactions_cursor_gives_a_document_again.md) | 2027-01-09 | fixed |
 | [An aborted transaction stops the balancer](transactions/bug-aborted_transaction_stops_the_balancer.md) | 2027-01-09 | fixed |
 | [An aborted transaction's collection fails later queries](transactions/bug-aborted_transactions_collection_fails_later_queries.md) | 2027-01-09 | fixed |
 | [An error among many requests waited for an election](transactions/bug-late-errors-among-many-requests.md) | 2027-01-09 | fixed |
+| [An increment that could not apply would stop every primary](transactions/bug-increment-that-cannot-apply-stops-every-primary.md) | 2027-01-09 | fixed |
+| [An increment with the simple collation never shared](transactions/bug-increment_with_the_simple_collation_never_shares.md) | 2027-01-09 | fixed |
+| [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |

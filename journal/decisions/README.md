@@ -16,6 +16,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Migrating from formats 2, 20 and 29](statuses-of-format-20.md) | 2027-01-08 | current |
 | [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |
 | [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
+| [A restore finishes with a collection before it opens it](a-restore-finishes-with-a-collection-before-opening-it.md) | 2027-01-09 | current |
 | [Time series in dumps](time-series-in-dumps.md) | 2027-01-09 | current |
 
 ## Catalog
@@ -102,6 +103,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Writes that vouching gives up](given-up-writes.md) | 2027-01-04 | current |
 | [Groups of five](groups-of-five.md) | 2027-01-08 | current |
 | [Telling a restored machine by its VM generation ID](vm-generation.md) | 2027-01-08 | current |
+| [Keeping the lead through a long turn](long-turns.md) | 2027-01-09 | current |
 | [Nodes that elect under an outdated membership](outdated-memberships.md) | 2027-01-09 | current |
 
 ## Routers
@@ -145,6 +147,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Key zones: keeping a range's documents, and their values, in chosen groups](key-zones.md) | 2027-01-08 | current |
 | [Moves keep their progress](moves-keep-their-progress.md) | 2027-01-08 | current |
 | [Upserts that search at length](upserts-that-search-at-length.md) | 2027-01-08 | current |
+| [Keys under a collation](keys-under-a-collation.md) | 2027-01-09 | current |
 
 ## Speed
 

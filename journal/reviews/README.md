@@ -8,6 +8,7 @@ Checks and hunts, and the tools that they used.
 
 | Page | Date | Status |
 |---|---|---|
+| [An independent check of backups, archives, import, migration and upgrades](tools-and-upgrades-after-their-fixes.md) | 2027-01-09 | record |
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
 
@@ -40,6 +41,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the move to MongoDB 8](check-of-mongodb-8-answers.md) | 2027-01-08 | record |
 | [Independent check of reads beside zones, folds and moves, and of samples](reads-beside-zones-and-folds.md) | 2027-01-08 | record |
 | [Independent check of reads on backups, split scans, wildcard sorts and streams' pages](reads-and-streams.md) | 2027-01-08 | record |
+| [Checking drivers' answers against MongoDB, under faults and through an upgrade](drivers-answers-under-faults.md) | 2027-01-09 | record |
 
 ## Replication
 
@@ -136,4 +138,5 @@ Checks and hunts, and the tools that they used.
 | [The waits that remain under promise 5](waits-that-remain.md) | 2027-01-05 | record |
 | [An independent check of earlier votes, patience and cheap statuses](check-of-earlier-votes.md) | 2027-01-08 | record |
 | [An independent check of reservations, anchors and freshness without the probe](check-of-the-commit-path.md) | 2027-01-08 | record |
+| [A second check of the core, and of every promise](second-check-of-every-promise.md) | 2027-01-09 | record |
 | [The core's promises under load and faults: five small bugs, and no new loss](check-of-the-core-at-0-3-0.md) | 2027-01-09 | record |
