@@ -30,6 +30,8 @@ pub(super) struct Load<'a> {
     /// As the cluster listed it at the start.
     target: Definition,
     is_new: bool,
+    /// The dump's collection was sharded, and only its documents can have taken an `_id`.
+    may_have_twins: bool,
     batch: Batch,
     positions: Vec<Position>,
     loaded: u64,
@@ -85,6 +87,8 @@ impl Loader<'_> {
         if !is_new {
             shard_existing(client, definition)?;
         }
+        let may_have_twins =
+            definition.shard_key.is_some() && (is_new || target.count(client).is_ok_and(|count| count == 0));
         Ok(Some(Load {
             loader: self,
             namespace,
@@ -92,6 +96,7 @@ impl Loader<'_> {
             definition: definition.clone(),
             target,
             is_new,
+            may_have_twins,
             batch: Batch::default(),
             positions: Vec::new(),
             loaded: 0,
@@ -150,11 +155,7 @@ impl Load<'_> {
         let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
         let refusals = client.insert(names, batch, mode)?;
         let may_be_twin = |(_, refusal): &(usize, Refusal)| refusal.is_of_a_taken_id();
-        if !self.is_new
-            || self.definition.shard_key.is_none()
-            || !refusals.iter().any(may_be_twin)
-            || !client.is_waybill()?
-        {
+        if !self.may_have_twins || !refusals.iter().any(may_be_twin) || !client.is_waybill()? {
             return Ok(refusals);
         }
         let places = match mode.ordered {
