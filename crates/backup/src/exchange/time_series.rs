@@ -3,7 +3,7 @@
 //! Invariant: whatever fails, the server keeps the old collection or the whole stand-in.
 
 use anyhow::{Context, Result, bail};
-use bson::rawdoc;
+use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 
 use super::load::{copy, drop_unlisted_indexes, shard};
 use crate::client::{Client, code_of, may_pass};
@@ -42,15 +42,17 @@ pub(super) fn replace(
 
 /// Replaces all the measurements in one step, which keeps the old options. False if the server cannot.
 fn overwrite(client: &mut Client, new: &Definition, wanted: &Definition) -> Result<bool> {
+    let mut pipeline = RawArrayBuf::from_iter((new.count(client)? > 0).then(|| failing_if_empty(new)));
+    pipeline.push(rawdoc! {"$out": wanted.name.as_str()});
     let command = rawdoc! {
         "aggregate": new.name.as_str(),
-        "pipeline": [{"$out": wanted.name.as_str()}],
+        "pipeline": pipeline,
         "cursor": {},
         "writeConcern": {"w": "majority"},
     };
     match client.change(&new.database, &command) {
         Err(error) if code_of(&error).is_some_and(|code| OUT_UNSUPPORTED.contains(&code)) => return Ok(false),
-        // It may yet run, and would take a missing stand-in for an empty one.
+        // It may yet run.
         Err(error) if may_pass(code_of(&error)) => {
             return Err(error.context(HalfReplaced { stand_in: new.name.clone() }));
         }
@@ -61,6 +63,15 @@ fn overwrite(client: &mut Client, new: &Definition, wanted: &Definition) -> Resu
     let mut missing = wanted.secondary_indexes().filter(|index| !held.contains(index));
     missing.try_for_each(|index| wanted.create_index(client, index))?;
     Ok(true)
+}
+
+/// A stage that adds nothing. A late `$out` would otherwise take a stand-in that has been dropped for an empty one.
+fn failing_if_empty(collection: &Definition) -> RawDocumentBuf {
+    rawdoc! {"$unionWith": {"coll": collection.name.as_str(), "pipeline": [
+        {"$limit": 1},
+        {"$facet": {"found": [{"$count": "n"}]}},
+        {"$match": {"$expr": {"$lt": [{"$divide": [1, {"$size": "$found"}]}, 0]}}},
+    ]}}
 }
 
 fn make_again(client: &mut Client, new: &Definition, wanted: Definition) -> Result<()> {
