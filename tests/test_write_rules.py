@@ -109,6 +109,15 @@ def slow_cluster():
         yield running
 
 
+def test_a_transaction_makes_a_collection_with_a_large_validator(slow_cluster):
+    rule = {"postcode": {"$in": [f"{code:05}" for code in range(5000)]}}
+    with slow_cluster.router(0) as client:
+        with client.start_session() as session, session.start_transaction():
+            client.post.command("create", "addresses", validator=rule, session=session)
+        assert [listed["options"]["validator"] for listed in client.post.list_collections()] == [rule]
+        client.drop_database("post")
+
+
 def test_a_capped_collection_keeps_the_largest_document_through_a_backup(slow_cluster, tmp_path):
     largest = {"_id": 1, "image": "x" * ((16 << 20) - len(bson.encode({"_id": 1, "image": ""})))}
     with slow_cluster.router(0) as client:

@@ -32,11 +32,14 @@ pub(crate) enum IfProvisional {
 impl Ddl {
     /// Has the entry follow its group's word. False if that is not final yet.
     pub(super) async fn settle_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<bool, Cause> {
-        let next = match self.probe_provisional(entry, evicts, self.floor()).await? {
+        let exists = match self.probe_provisional(entry, evicts, self.floor()).await? {
             Occupancy::Unused => return Ok(false),
-            Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
-            Occupancy::Dropped | Occupancy::Closed => CollectionEntry { is_unused: true, ..entry.begin_drop() },
+            Occupancy::Used | Occupancy::UsedLater => true,
+            Occupancy::Dropped | Occupancy::Closed => false,
         };
+        // It may come from a listing. If it has changed since, nothing could be stored over it anyway.
+        let Some(entry) = self.whole(entry).await? else { return Ok(true) };
+        let next = if exists { entry.confirmed() } else { CollectionEntry { is_unused: true, ..entry.begin_drop() } };
         Self::of(&self.with_reserve()).store_and_share(&next).await.map(|()| true)
     }
 
@@ -125,11 +128,14 @@ impl Ddl {
             }
             match self.probe_provisional(entry, false, time).await? {
                 Occupancy::Unused | Occupancy::UsedLater => Ok(false),
-                Occupancy::Used => match Self::of(&self.with_reserve()).store_entry(&entry.confirmed()).await {
-                    // It may have documents by the next time.
-                    Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
-                    stored => stored.map(|_| true),
-                },
+                Occupancy::Used => {
+                    let Some(entry) = self.whole(entry).await? else { return Ok(true) };
+                    match Self::of(&self.with_reserve()).store_entry(&entry.confirmed()).await {
+                        // It may have documents by the next time.
+                        Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
+                        stored => stored.map(|_| true),
+                    }
+                }
                 // One that has been used leaves that stage before it is dropped.
                 Occupancy::Dropped | Occupancy::Closed => Ok(!self.is_still_provisional(entry).await?),
             }
