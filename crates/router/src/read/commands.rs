@@ -288,9 +288,13 @@ struct Distinct {
     collation: Collation,
     by_key: BTreeMap<Vec<u8>, RawBson>,
     bytes: usize,
+    key_bytes: usize,
 }
 
 impl Distinct {
+    /// A collation's keys may be several times as long as their texts.
+    const KEY_BYTES_MAX: usize = 8 * DOCUMENT_BYTES_MAX;
+
     /// An array stands for its elements, at the end of the path and along it, unless the path picks one by number.
     fn gather(&mut self, value: RawBsonRef, path: &[&str]) -> Result<(), Cause> {
         match (value, path) {
@@ -318,10 +322,12 @@ impl Distinct {
         let mut encoded = Vec::new();
         self.collation.encode(value, &mut encoded)?;
         if !self.by_key.contains_key(&encoded) {
-            self.bytes += encoded.len() + 10;
+            // An array of one is a byte shorter than an item whose place has seven digits.
+            self.bytes += RawArrayBuf::from_iter([value]).as_bytes().len() + 1;
+            self.key_bytes += encoded.len();
             self.by_key.insert(encoded, value.into());
         }
-        if self.bytes > DOCUMENT_BYTES_MAX {
+        if self.bytes > DOCUMENT_BYTES_MAX || self.key_bytes > Self::KEY_BYTES_MAX {
             return Err(Cause::new(Code(17217), "distinct too big, 16mb cap"));
         }
         Ok(())
