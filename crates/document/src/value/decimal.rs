@@ -126,6 +126,18 @@ impl Decimal {
         self.parts().map_or(Scientific::INFINITY, |(coefficient, exponent)| Scientific::new(coefficient, exponent))
     }
 
+    /// Compares their magnitudes exactly, with no need of the double's digits, unless a product passes 128 bits.
+    pub(crate) fn compare_in_binary(self, double: f64) -> Option<Ordering> {
+        let (coefficient, tens) = self.parts().filter(|_| double.is_normal())?;
+        let (fraction, twos) = (double.to_bits() & ((1 << 52) - 1), (double.abs().to_bits() >> 52) as i32 - 1075);
+        // Zero has no first bit, and `None` sorts first.
+        let scaled = |whole: u128, fives: i32, twos: i32| {
+            let whole = whole.checked_mul(5u128.checked_pow(fives.max(0).unsigned_abs())?)?;
+            Some(whole.checked_ilog2().map(|first_bit| (twos + first_bit as i32, whole << whole.leading_zeros())))
+        };
+        Some(scaled(coefficient, tens, tens)?.cmp(&scaled((1 << 52 | fraction).into(), -tens, twos)?))
+    }
+
     pub(crate) fn unary(self, operation: impl FnOnce(&mut Context<Unpacked>, &mut Unpacked)) -> Self {
         let mut result = self.unpack();
         operation(&mut context(), &mut result);
@@ -318,6 +330,16 @@ impl Wide {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_comparison_in_binary_agrees_with_the_digits() {
+        let texts = ["0", "0.5", "0.50", "0.1", "0.99", "1", "19.99", "1e22", "1e23", "9007199254740993", "3e-32"];
+        for (a, b) in texts.into_iter().flat_map(|a| texts[1..].iter().map(move |b| (a, b))) {
+            let (decimal, double) = (Decimal::parse(a).unwrap(), b.parse().unwrap());
+            let by_digits = work::bounded(|| Ok(decimal.magnitude().cmp(&Scientific::from_double(double))));
+            assert_eq!(decimal.compare_in_binary(double), by_digits.ok(), "{a} and {b}");
+        }
+    }
 
     /// How the keys that are already stored were made.
     fn floor_by_printing(decimal: Scientific) -> (f64, bool) {

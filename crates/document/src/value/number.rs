@@ -181,10 +181,19 @@ impl Number {
             return rounded.then_with(|| whole(self).cmp(&whole(other)));
         }
         match (self.is_negative(), other.is_negative()) {
-            (false, false) => self.magnitude().cmp(&other.magnitude()),
-            (true, true) => other.magnitude().cmp(&self.magnitude()),
+            (false, false) => self.compare_magnitudes(other),
+            (true, true) => other.compare_magnitudes(self),
             (a, b) => b.cmp(&a),
         }
+    }
+
+    fn compare_magnitudes(self, other: Self) -> Ordering {
+        let quickly = match (self, other) {
+            (Self::Decimal(decimal), Self::Double(double)) => decimal.compare_in_binary(double),
+            (Self::Double(double), Self::Decimal(decimal)) => decimal.compare_in_binary(double).map(Ordering::reverse),
+            _ => None,
+        };
+        quickly.unwrap_or_else(|| self.magnitude().cmp(&other.magnitude()))
     }
 
     fn magnitude(self) -> Scientific {
