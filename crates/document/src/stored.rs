@@ -7,6 +7,7 @@ use bson::RawDocument;
 
 use crate::validate::{Origin, check_id};
 use crate::value::Value;
+use crate::work::ALLOWANCE_MAX;
 use crate::{Cap, DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
 
 /// Of an `_id` as `key::encode` writes it. Its length must fit two bytes, with the six that a group may add to a twin's.
@@ -48,11 +49,13 @@ pub struct EntryBytes {
     id_bytes: usize,
     total: usize,
     work: usize,
+    excused_work: usize,
+    former_work: usize,
 }
 
 impl EntryBytes {
     pub fn new(encoded_id: &[u8]) -> Self {
-        Self { id_bytes: encoded_id.len(), total: 0, work: 0 }
+        Self { id_bytes: encoded_id.len(), total: 0, work: 0, excused_work: 0, former_work: 0 }
     }
 
     /// Counts one more index, and fails if that is too much.
@@ -62,9 +65,16 @@ impl EntryBytes {
         let fits = self.total <= ENTRY_BYTES_MAX;
         ensure!(fits, ExceededMemoryLimit, "the document's index entries would take more than {limit} MiB");
         self.work += keys.work;
-        let fits = self.work <= ENTRY_WORK_MAX;
+        self.excused_work += keys.excused_work;
+        self.former_work += keys.former_work;
+        let fits = self.work - self.excused_work.min(ALLOWANCE_MAX) <= ENTRY_WORK_MAX;
         ensure!(fits, ExceededMemoryLimit, "the collection's indexes would take too much work on this document");
         Ok(())
+    }
+
+    /// Whether format 30, which charged more for large shapes, would have refused the document.
+    pub fn outgrows_format_30(&self) -> bool {
+        self.former_work > ENTRY_WORK_MAX
     }
 
     pub fn total(&self) -> usize {

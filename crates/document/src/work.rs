@@ -5,6 +5,9 @@
 //! (stepping to an element, comparing, copying, making a key) each `charge` for themselves, so a new operator is bounded
 //! without its author's care. Only a loop that touches no value must charge by hand.
 //!
+//! The exception is a step whose price has risen since format 30, which is `repriced`. What that format let users store must
+//! stay of use to them, so the rise is drawn from an allowance beside the budget. Raise no other price that a stored document pays.
+//!
 //! A charge stops nothing unless a budget is open. So the costliest primitives, making a key and finding a double's exact
 //! digits, `insist_on_budget`, and any test that reaches one without fails. A caller that loops over a client's values
 //! either makes the whole loop `bounded`, or gives way by a `WorkMeter`.
@@ -18,7 +21,7 @@ use std::{
     panic::{self, AssertUnwindSafe},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -26,6 +29,9 @@ use crate::{Error, Result, faults};
 
 /// About a quarter of a second: well short of an election's timeout.
 pub const WORK_MAX: usize = 300_000_000;
+/// A document's keys may take half a budget, and the price of collated text has risen tenfold.
+const ALLOWANCE_PER_WORK: usize = 5;
+pub(crate) const ALLOWANCE_MAX: usize = ALLOWANCE_PER_WORK * WORK_MAX;
 /// The one larger budget, for the keys of a document that an earlier release has indexed.
 pub(crate) const INDEXED_WORK_MAX: usize = 8 * WORK_MAX;
 /// One node of a filter or an expression, besides the values that it touches.
@@ -42,6 +48,12 @@ thread_local! {
     static LEFT: Cell<isize> = const { Cell::new(UNLIMITED) };
     /// The thread's total when nothing is left.
     static END: Cell<isize> = const { Cell::new(UNLIMITED) };
+    /// How much of the rises in price may still be excused.
+    static ALLOWANCE: Cell<usize> = const { Cell::new(UNLIMITED.cast_unsigned() / 2) };
+    /// The thread's total of work that was excused.
+    static EXCUSED: Cell<usize> = const { Cell::new(0) };
+    /// How much more its total of work would be at the prices of format 30.
+    static SAVED: Cell<isize> = const { Cell::new(0) };
     static ODOMETER: Odometer = Odometer::default();
 }
 
@@ -50,7 +62,13 @@ const ODOMETER_STEP_BITS: u32 = 22;
 
 /// Shows other threads that one is doing counted work, which will therefore end.
 #[derive(Clone, Debug, Default)]
-pub struct Odometer(Arc<AtomicU64>);
+pub struct Odometer(Arc<Dial>);
+
+#[derive(Debug, Default)]
+struct Dial {
+    steps: AtomicU64,
+    is_in_prepaid_call: AtomicBool,
+}
 
 impl Odometer {
     pub fn of_this_thread() -> Self {
@@ -58,13 +76,28 @@ impl Odometer {
     }
 
     pub fn read(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.0.steps.fetch_add(self.0.is_in_prepaid_call.load(Relaxed).into(), Relaxed)
     }
 
     #[cold]
     fn advance() {
-        _ = ODOMETER.try_with(|odometer| odometer.0.fetch_add(1, Relaxed));
+        _ = ODOMETER.try_with(|odometer| odometer.0.steps.fetch_add(1, Relaxed));
     }
+}
+
+/// For a library's call that has been paid for and cannot be interrupted. The odometer runs on meanwhile.
+pub(crate) fn prepaid<T>(call: impl FnOnce() -> T) -> T {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(false, Relaxed);
+        }
+    }
+    ODOMETER.with(|odometer| {
+        let running = Stop(&odometer.0.is_in_prepaid_call);
+        running.0.store(true, Relaxed);
+        call()
+    })
 }
 
 fn done() -> usize {
@@ -80,15 +113,29 @@ fn extend(work: isize) {
 
 /// Measures this thread's work from when it was started. A caller uses it to know when to let other work run.
 #[derive(Debug)]
-pub struct WorkMeter(usize);
+pub struct WorkMeter {
+    done: usize,
+    excused: usize,
+    saved: isize,
+}
 
 impl WorkMeter {
     pub fn start() -> Self {
-        Self(done())
+        Self { done: done(), excused: EXCUSED.get(), saved: SAVED.get() }
     }
 
     pub fn read(&self) -> usize {
-        done() - self.0
+        done() - self.done
+    }
+
+    /// The part of the reading that was drawn from allowances.
+    pub(crate) fn excused(&self) -> usize {
+        EXCUSED.get() - self.excused
+    }
+
+    /// What it would read at the prices of format 30.
+    pub(crate) fn former(&self) -> usize {
+        self.read().saturating_add_signed(SAVED.get().wrapping_sub(self.saved))
     }
 
     /// For work that is done outside this crate and outside any budget, so that meters show it.
@@ -98,7 +145,13 @@ impl WorkMeter {
 
     /// For a caller that makes several calls with no chance to pause: fails once they have together spent a budget.
     pub fn check(&self) -> Result<()> {
-        if self.read() > WORK_MAX { Err(too_much_work()) } else { Ok(()) }
+        self.check_versions(1)
+    }
+
+    /// As `check`, with an allowance for each of so many versions of a document.
+    pub fn check_versions(&self, versions: usize) -> Result<()> {
+        let excused = self.excused().min(versions * ALLOWANCE_MAX);
+        if self.read() - excused > WORK_MAX { Err(too_much_work()) } else { Ok(()) }
     }
 }
 
@@ -111,6 +164,31 @@ pub(crate) fn charge(work: usize) {
     if !try_charge(work) {
         stop();
     }
+}
+
+/// Runs a step for which format 30 charged `former`. Whatever more it costs is drawn from the allowance, while that lasts.
+/// The step must open no budget.
+pub(crate) fn repriced<T>(former: usize, step: impl FnOnce() -> T) -> T {
+    struct Loan {
+        former: usize,
+        lent: usize,
+        began: usize,
+    }
+    impl Drop for Loan {
+        fn drop(&mut self) {
+            let spent = done() - self.began;
+            let excused = spent.saturating_sub(self.former).min(self.lent);
+            extend(-(self.lent - excused).cast_signed());
+            ALLOWANCE.set(ALLOWANCE.get() + self.lent - excused);
+            EXCUSED.set(EXCUSED.get() + excused);
+            SAVED.set(SAVED.get().wrapping_add(self.former.cast_signed() - spent.cast_signed()));
+        }
+    }
+    // Format 30 would have refused it too.
+    let lent = if former > remaining() { 0 } else { ALLOWANCE.take() };
+    let _loan = Loan { former, lent, began: done() };
+    extend(lent.cast_signed());
+    step()
 }
 
 #[inline]
@@ -163,11 +241,14 @@ pub(crate) fn within<T>(work: usize, task: impl FnOnce() -> Result<T>) -> Result
     faults::contain(|| {
         let withheld = remaining().saturating_sub(work).cast_signed();
         extend(-withheld);
+        let allowance_withheld = ALLOWANCE.get().saturating_sub(ALLOWANCE_PER_WORK * work.min(WORK_MAX));
+        ALLOWANCE.set(ALLOWANCE.get() - allowance_withheld);
         // Writing the result in place spares copies of it.
         let mut result = None;
         let outcome = panic::catch_unwind(AssertUnwindSafe(|| result = Some(task())));
         let is_overdrawn = LEFT.get() < 0;
         extend(withheld);
+        ALLOWANCE.set(ALLOWANCE.get() + allowance_withheld);
         match (outcome, result) {
             (Err(payload), _) if !payload.is::<Overdrawn>() => panic::resume_unwind(payload),
             // A task that succeeds all the same has ignored an error that came of overdrawing.
@@ -179,9 +260,10 @@ pub(crate) fn within<T>(work: usize, task: impl FnOnce() -> Result<T>) -> Result
 
 /// For setting up a static, which must neither be abandoned nor cost its first user more than later ones.
 pub(crate) fn for_free<T>(task: impl FnOnce() -> T) -> T {
-    let left = LEFT.replace(UNLIMITED);
+    let (left, allowance) = (LEFT.replace(UNLIMITED), ALLOWANCE.take());
     let result = task();
     LEFT.set(left);
+    ALLOWANCE.set(allowance);
     result
 }
 
@@ -192,4 +274,16 @@ fn too_much_work() -> Error {
         "this takes too much work to parse, to plan or to apply to one document: \
          use shorter lists, fewer conditions or simpler expressions"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_odometer_runs_on_only_during_a_prepaid_call() {
+        let odometer = Odometer::of_this_thread();
+        let is_running = || odometer.read() != odometer.read();
+        assert_eq!([is_running(), prepaid(is_running), is_running()], [false, true, false]);
+    }
 }

@@ -10,6 +10,6 @@
 
 **Fix.** A byte costs 160, except in the locales that are listed as having no such letters. A sort key cannot be made in pieces, and the library does not say which letters a locale contracts.
 
-**Cost.** In the other locales, one document's collated strings may take about 1.8 MB in all.
+**Cost.** In the other locales, one document's collated strings could take about 0.9 MB in all. That stranded what 0.3.0 had stored, until there was [an allowance for risen prices](../../decisions/risen-prices.md).
 
 **Test.** `words_and_collations_draw_on_the_budget` in `crates/document/tests/cost.rs`.

@@ -1,6 +1,6 @@
 # Some shapes that 0.3.0 indexed are refused
 
-*2027-01-09 · limits · open*
+*2027-01-09 · limits · fixed*
 
 **Found by** the independent check of the fixes to security and geometry, 2027-01-09. It is a regression of [the fix for slow polygons](bug-one_polygon_stops_every_primary.md).
 
@@ -8,7 +8,9 @@
 
 **Cause.** 0.3.0 did not count exact arithmetic. The fix counted it at four times its measured price, and charged for it at every shared vertex, needed or not.
 
-**Fixed so far.** Exact arithmetic costs 1.5 µs, and a shared vertex pays only for the turns that are in doubt. The polygon is indexed again, which `shapes_pay_for_their_worst_cases` tests.
+**First fix.** Exact arithmetic costs 1.5 µs, and a shared vertex pays only for the turns that are in doubt. The polygon is indexed again, which `shapes_pay_for_their_worst_cases` tests.
 
-**Still open.** Every edge of that line lies along a side of each cell that its covering tries, so the work is real, and it still passes the budget. Such a document can be deleted, and dropping the index frees it.
-The fix stays, since the old bug stopped a group for good. Not tried: deciding exactly collinear edges by the library's tie-break without long arithmetic, and letting an update that leaves the shape alone keep its keys.
+**Second fix.** That left the line, each of whose edges lies along a side of every cell that its covering tries. A test of two edges now pays only for the turns that it needs, and points on the equator or the prime meridian
+are decided by the library's tie-break with no long arithmetic. Other lines of the kind, as along 45° E, still cost more than 0.3.0 charged, and draw on [an allowance for risen prices](../../decisions/risen-prices.md).
+
+**Tests.** `shapes_that_format_30_indexed_are_still_indexed_and_larger_ones_are_told_apart` in `crates/document/tests/cost.rs`. Stored keys rest on the tie-break, so `edges_in_line_cross_as_the_librarys_do` compares it with the library.

@@ -44,11 +44,15 @@ thread_local! {
 
 #[inline(never)]
 pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    let read = match first_unlike_letter(a, b) {
-        Some(place) => 2 * BYTE_WORK * (place + 1),
-        None => work_for(outlasting(a, b)) + work_for(outlasting(b, a)),
-    };
-    work::charge(work::STEP_WORK + read);
+    work::charge(work::STEP_WORK);
+    if a == b {
+        work::charge_copy(a.len());
+        return Ordering::Equal;
+    }
+    match first_unlike_letter(a, b) {
+        Some(place) => work::charge(2 * BYTE_WORK * (place + 1)),
+        None => [outlasting(a, b), outlasting(b, a)].into_iter().for_each(charge_reading),
+    }
     with_collator(|collator| collator.compare_utf8(a, b))
 }
 
@@ -79,13 +83,14 @@ fn may_contract() -> bool {
 /// A sort key has no zero byte, so one ends it.
 #[inline(never)]
 pub(crate) fn append_key(text: &[u8], out: &mut Vec<u8>) {
-    work::charge(work::ENTRY_WORK + work_for(text));
+    work::charge(work::ENTRY_WORK);
+    charge_reading(text);
     let Ok(()) = with_collator(|collator| collator.write_sort_key_utf8_to(text, out));
     out.push(0);
 }
 
-fn work_for(text: &[u8]) -> usize {
-    let (mut work, mut marks) = (if may_contract() { CONTRACTION_WORK } else { BYTE_WORK } * text.len(), 0);
+fn charge_reading(text: &[u8]) {
+    let (mut work, mut marks) = (BYTE_WORK * text.len(), 0);
     if !text.is_ascii() {
         for it in String::from_utf8_lossy(text).chars() {
             // A contraction may pass over combining marks, so each of a run can be tried with every later one.
@@ -95,7 +100,10 @@ fn work_for(text: &[u8]) -> usize {
             work += if it.is_ascii() { 0 } else { CHARACTER_WORK + BYTE_WORK * marks };
         }
     }
-    work
+    work::charge(work);
+    if may_contract() {
+        work::repriced(0, || work::charge((CONTRACTION_WORK - BYTE_WORK) * text.len()));
+    }
 }
 
 pub(super) fn default_of(locale: u8) -> Collation {
@@ -121,7 +129,7 @@ fn with_collator<T>(task: impl FnOnce(&Collator) -> T) -> T {
             kept.insert(0, (collation, collator(collation)));
             0
         });
-        task(&kept[place].1)
+        work::prepaid(|| task(&kept[place].1))
     })
 }
 

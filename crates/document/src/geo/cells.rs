@@ -39,7 +39,7 @@ impl Grid {
                 let mut shapes = place.on_sphere()?;
                 let mut cells = Cells::from_iter(shapes.points.drain(..).map(|point| CellId::from_point(&point)));
                 if !shapes.lines.is_empty() || !shapes.polygons.is_empty() {
-                    cells.extend(self.cover(STORED_CELLS_MAX, |cell| shapes.touches(&cell.into())));
+                    cells.extend(self.cover(STORED_CELLS_MAX, |cell| shapes.is_filed_in(&cell.into())));
                 }
                 Ok(cells)
             }

@@ -7,10 +7,12 @@ use super::{
     path::Path,
     polygon::{Polygon, Ring},
 };
-use crate::{Result, value::Value};
+use crate::{Result, value::Value, work};
 
 /// With this, a polygon is what lies to the left of its edges, even if that is most of the Earth.
 const STRICT_WINDING: &str = "urn:x-mongodb:crs:strictwinding:EPSG:4326";
+/// What format 30 charged for each vertex of a polygon, besides a unit for each pair.
+const FORMER_VERTEX_WORK: usize = 3000;
 
 pub(super) fn parse(geometry: Value, is_query: bool) -> Result<Place> {
     let (kind, coordinates) = (geometry.get("type").str().unwrap_or_default(), geometry.get("coordinates"));
@@ -22,8 +24,8 @@ pub(super) fn parse(geometry: Value, is_query: bool) -> Result<Place> {
         "MultiPoint" => shapes.points = each(coordinates, vertex)?.into(),
         "LineString" => shapes.lines.push(line(coordinates)?),
         "MultiLineString" => shapes.lines = each(coordinates, line)?,
-        "Polygon" => shapes.polygons.push(polygon(coordinates, is_wound)?),
-        "MultiPolygon" => shapes.polygons = each(coordinates, |rings| polygon(rings, false))?,
+        "Polygon" => shapes.polygons.push(polygon(coordinates, is_wound, is_query)?),
+        "MultiPolygon" => shapes.polygons = each(coordinates, |rings| polygon(rings, false, is_query))?,
         "GeometryCollection" => each(geometry.get("geometries"), member)?.into_iter().for_each(|it| shapes.extend(it)),
         _ => bail!(BadValue, "unknown GeoJSON type"),
     }
@@ -64,20 +66,27 @@ fn line(positions: Value) -> Result<Path> {
     let line = Polyline::new(path(positions)?);
     ensure!(line.len() >= 2, BadValue, "GeoJSON LineString must have at least 2 vertices");
     line.validate().map_err(|reason| error!(BadValue, "GeoJSON LineString is not valid: {reason}"))?;
-    Ok(Path::new(line))
+    Ok(work::repriced(0, || Path::new(line)))
 }
 
-fn ring(positions: Value, is_wound: bool) -> Result<Ring> {
+fn closed_path(positions: Value) -> Result<Polyline> {
     let vertices = Polyline::new(path(positions)?);
     ensure!(vertices.first() == vertices.last(), BadValue, "Loop is not closed");
     ensure!(vertices.len() > 3, BadValue, "Loop must have at least 3 different vertices");
     vertices.validate().map_err(|reason| error!(BadValue, "Loop is not valid: {reason}"))?;
+    Ok(vertices)
+}
+
+fn ring(vertices: Polyline, is_wound: bool) -> Result<Ring> {
     let ring = Ring::new(Path::new(vertices))?;
     Ok(if is_wound { ring } else { ring.smaller_side() })
 }
 
-fn polygon(rings: Value, is_wound: bool) -> Result<Polygon> {
-    let rings = each(rings, |positions| ring(positions, is_wound))?;
+fn polygon(rings: Value, is_wound: bool, is_query: bool) -> Result<Polygon> {
+    let positions: usize = rings.items().map(Value::len).sum();
+    let former_work = (FORMER_VERTEX_WORK + positions) * positions + work::STEP_WORK * rings.len().pow(2);
+    let rings = each(rings, closed_path)?;
     ensure!(!is_wound || rings.len() == 1, BadValue, "Only one simple loop is allowed in a big polygon");
-    Polygon::new(rings)
+    let build = || Polygon::new(rings.into_iter().map(|it| ring(it, is_wound)).collect::<Result<_>>()?);
+    if is_query { build() } else { work::repriced(former_work, build) }
 }

@@ -9,9 +9,10 @@ use s2rst::{
     r3::Vector,
     s2::{
         Cell, CellVertex, Point, Region,
-        edge_crossings::{Crossing, crossing_sign},
+        edge_crossings::Crossing,
         edge_distances::distance_from_segment,
         polyline::Polyline,
+        predicates::{Direction, robust_sign},
     },
 };
 
@@ -186,11 +187,11 @@ impl Probe {
         let turns = [-self.side(c), self.side(d), -other.side(b), other.side(a)];
         if turns.contains(&1) && turns.contains(&-1) {
             return Crossing::DoNotCross;
-        } else if !turns.contains(&0) {
-            return Crossing::Cross;
         }
-        [[a, b, c], [a, b, d], [c, d, a], [c, d, b]].into_iter().for_each(charge_turn);
-        crossing_sign(a, b, c, d)
+        let corners = turns.into_iter().zip([[b, a, c], [a, b, d], [d, c, b], [c, d, a]]);
+        let mut turns = corners.map(|(turn, corner)| if turn == 0 { exact_turn(corner) } else { turn });
+        let are_alike = turns.next().is_some_and(|first| first != 0 && turns.all(|turn| turn == first));
+        if are_alike { Crossing::Cross } else { Crossing::DoNotCross }
     }
 
     fn may_enter(&self, ball: Ball) -> bool {
@@ -216,6 +217,27 @@ impl Probe {
     }
 }
 
+/// 1 for left and -1 for right. It is 0 only if two are the same.
+fn exact_turn(corner @ [a, b, c]: [Point; 3]) -> i8 {
+    tie_break(corner).unwrap_or_else(|| {
+        charge_turn(corner);
+        let turn = robust_sign(a, b, c);
+        i8::from(turn == Direction::CounterClockwise) - i8::from(turn == Direction::Clockwise)
+    })
+}
+
+/// Points on the equator or the prime meridian, where cells have sides, are exactly in line. The library then goes by the
+/// order along that circle of the greater two, which seldom needs its long arithmetic.
+fn tie_break(mut corner @ [a, b, c]: [Point; 3]) -> Option<i8> {
+    let parts = |it: Vector| [it.x, it.y, it.z];
+    let axis = (0..3).find(|&axis| corner.iter().all(|point| parts(point.0)[axis] == 0.0))?;
+    work::charge(EDGE_WORK / 2 * slowness(&corner));
+    let least = (0..3).min_by(|&this, &that| corner[this].cmp_point(corner[that]))?;
+    corner.rotate_left(least);
+    let sine = parts(corner[1].0.cross(corner[2].0))[axis];
+    (a != b && b != c && c != a && sine.abs() > ROUNDING).then_some(if sine > 0.0 { 1 } else { -1 })
+}
+
 /// For asking the library which way these turn.
 pub(super) fn charge_turn([a, b, c]: [Point; 3]) {
     let (first, second) = (b.0 - a.0, c.0 - a.0);
@@ -236,4 +258,31 @@ pub(super) fn sides(corners: &[Point; 4]) -> impl Iterator<Item = Edge> {
 fn slowness(points: &[Point]) -> usize {
     let mut parts = points.iter().flat_map(|it| [it.0.x, it.0.y, it.0.z]);
     if parts.any(|part| part != 0.0 && part.abs() < 1e-90) { 50 } else { 1 }
+}
+
+#[cfg(test)]
+mod tests {
+    use s2rst::s2::edge_crossings::crossing_sign;
+
+    use super::*;
+    use crate::geo::Pair;
+
+    #[test]
+    fn edges_in_line_cross_as_the_librarys_do() {
+        let circles: [fn(f64) -> Point; 5] = [
+            |x| Pair { x, y: 0.0 }.wrapped(),
+            |y| Pair { x: 0.0, y }.wrapped(),
+            |y| Pair { x: 45.0, y }.wrapped(),
+            |y| Pair { x: 90.0, y }.wrapped(),
+            |at| Point::from_coords(0.0, libm::cos(at.to_radians()), libm::sin(at.to_radians())),
+        ];
+        for circle in circles {
+            let mut points = [-170.0, -91.0, -3.0, 0.0, 1e-15, 1.0, 3.0, 3.0 + 1e-12, 45.0, 90.0].map(circle).to_vec();
+            points.push(Pair { x: 2.0, y: 2.0 }.wrapped());
+            let edges = || points.iter().flat_map(|&from| points.iter().map(move |&to| [from, to]));
+            for ([a, b], [c, d]) in edges().flat_map(|this| edges().map(move |that| (this, that))) {
+                assert_eq!(Probe::new([a, b]).crossing([c, d]), crossing_sign(a, b, c, d), "{:?}", [a, b, c, d]);
+            }
+        }
+    }
 }

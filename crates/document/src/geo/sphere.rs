@@ -53,6 +53,19 @@ impl Shapes {
             || self.polygons.iter().any(|polygon| polygon.touches(cell))
     }
 
+    /// As `touches`, for filing its lines and polygons in an index.
+    pub(super) fn is_filed_in(&self, cell: &Cell) -> bool {
+        work::charge(POINT_WORK);
+        let former_work = POINT_WORK * self.polygons.len() + 4 * EDGE_WORK * self.line_vertices();
+        let vertices = |polygon: &Polygon| polygon.rings().map(|ring| ring.edges().len()).sum();
+        work::repriced(former_work, || self.lines.iter().any(|line| line.touches(cell)))
+            || self.polygons.iter().any(|polygon| work::repriced(vertices(polygon), || polygon.touches(cell)))
+    }
+
+    fn line_vertices(&self) -> usize {
+        self.lines.iter().map(|line| line.vertices().len()).sum()
+    }
+
     pub(super) fn intersects(&self, other: &Self) -> bool {
         let one_way = |a: &Self, b: &Self| {
             a.points.iter().any(|&point| b.touches(&Cell::from_point(point)))
@@ -77,8 +90,7 @@ impl Shapes {
 
     /// To its nearest part, in radians.
     pub(super) fn distance(&self, from: Point) -> f64 {
-        let vertices: usize = self.lines.iter().map(|line| line.vertices().len()).sum();
-        work::charge(EDGE_WORK * (self.points.len() + 2 * vertices));
+        work::charge(EDGE_WORK * (self.points.len() + 2 * self.line_vertices()));
         let nearest = self.points.iter().copied().chain(self.lines.iter().map(|line| line.vertices().project(from).0));
         let angles = nearest.map(|point| point.distance(from).radians());
         angles.chain(self.polygons.iter().map(|it| it.distance(from))).fold(f64::INFINITY, f64::min)

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::{Document, Timestamp, VersionGate};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, apply_delta, version_key};
 
 use crate::base::halt::{Result, damaged};
@@ -39,6 +39,8 @@ pub(crate) struct Edit {
     pub(crate) delta: Option<Bytes>,
     /// A version of its collection under which the document is known to keep its shard key.
     pub(crate) keeps_key_under: Option<u64>,
+    /// As in `EntryBytes`.
+    pub(crate) outgrows_format_30: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +98,7 @@ impl Edit {
             let is_indexed = !may_lack_entries && index.is_ready_at(Timestamp::MAX);
             // Whatever has been stored can be deleted.
             if after.is_some() || !is_indexed {
-                meter.check()?;
+                meter.check_versions(2)?;
             }
             // Or a deletion would take the failure for a document that has no entries.
             index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
@@ -125,8 +127,18 @@ impl Edit {
             _ => false,
         };
         let keeps_key_under = keeps_key.then_some(collection.definition.version);
-        let (follows_deletion, is_replacement, delta) = (false, false, None);
-        Ok((Self { key, before, after, entries, follows_deletion, is_replacement, delta, keeps_key_under }, rows))
+        let edit = Self {
+            key,
+            before,
+            after,
+            entries,
+            follows_deletion: false,
+            is_replacement: false,
+            delta: None,
+            keeps_key_under,
+            outgrows_format_30: entry_bytes.outgrows_format_30(),
+        };
+        Ok((edit, rows))
     }
 
     /// Does the costly part of `finish` now.
@@ -309,6 +321,15 @@ impl Data {
 pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Result<IndexKeys, Error> {
     let keys = index.spec.keys(trusted(body))?;
     EntryBytes::new(key.encoded_id()).add(&keys).map(|()| keys)
+}
+
+/// For a document that `outgrows_format_30`, whose build could neither query nor restore it.
+pub(crate) fn check_large_shapes(version: u32) -> Result<(), Error> {
+    let message = "the document's shapes are too large to index until the upgrade is finalised";
+    VersionGate::LARGE_SHAPES
+        .is_open_at(version)
+        .then_some(())
+        .ok_or_else(|| Error::new(Code::ExceededMemoryLimit, message))
 }
 
 /// A version that cannot be indexed has no entries: it will fail the index's build.

@@ -24,6 +24,16 @@ pub struct IndexKeys {
     pub bytes: usize,
     /// What listing them took. It is the same every time.
     pub work: usize,
+    /// The part of that which was drawn from the allowance for risen prices.
+    pub excused_work: usize,
+    /// What it took in format 30.
+    pub former_work: usize,
+}
+
+impl IndexKeys {
+    fn none_after(meter: &work::WorkMeter) -> Self {
+        Self { work: meter.read(), excused_work: meter.excused(), former_work: meter.former(), ..Self::default() }
+    }
 }
 
 impl PartialEq for IndexKeys {
@@ -86,7 +96,7 @@ impl IndexSpec {
                     old_null::matches(&filter.root, document.into())?
                 }
             {
-                return Ok(IndexKeys { work: meter.read(), contents: self.no_contents(), ..IndexKeys::default() });
+                return Ok(IndexKeys { contents: self.no_contents(), ..IndexKeys::none_after(&meter) });
             }
             let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
             let (mut bytes, mut contents) = (0, None);
@@ -130,7 +140,13 @@ impl IndexSpec {
             );
             keys.sort_unstable();
             keys.dedup();
-            Ok(IndexKeys { bytes: keys.iter().map(Vec::len).sum(), keys, multikey, contents, work: meter.read() })
+            Ok(IndexKeys {
+                bytes: keys.iter().map(Vec::len).sum(),
+                keys,
+                multikey,
+                contents,
+                ..IndexKeys::none_after(&meter)
+            })
         };
         self.collation().apply(|| work::within(budget, list))
     }
