@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, unknown_format};
-use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
+use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, Setting, Settings, mark_file};
 
 use super::launch::Start;
 
@@ -282,6 +282,25 @@ impl Layout {
 
     pub(crate) fn file(&self) -> PathBuf {
         self.dir.join(FILE_NAME)
+    }
+
+    /// Says whether they change anything while a process runs. It refuses those that would part new processes from the running ones.
+    pub(crate) fn change_settings(&mut self, given: &[Setting]) -> anyhow::Result<bool> {
+        let (before, had_secrets) = (self.settings.clone(), self.secrets().is_some());
+        for (key, mut value) in Setting::over_environment(given)? {
+            // Later commands may be run from any directory.
+            if let ("secrets_dir", Some(path)) = (key.as_str(), value.as_str()) {
+                value = toml::Value::from(&*std::path::absolute(path)?.to_string_lossy());
+            }
+            self.settings.insert(key, value);
+        }
+        Settings::from_table(self.settings.clone())?;
+        let is_running = || self.processes().iter().any(|process| super::launch::pid(self, process).is_some());
+        ensure!(
+            self.secrets().is_some() == had_secrets || !is_running(),
+            "processes with certificates cannot speak to those without, so stop the cluster first: `waybill cluster down`"
+        );
+        Ok(self.settings != before && is_running())
     }
 
     pub(crate) fn is_on(&self, setting: &str) -> bool {

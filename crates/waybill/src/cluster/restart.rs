@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use waybill_server::{Setting, Settings};
+use waybill_server::Setting;
 
 use super::layout::{Layout, Process};
 use super::status::{ClusterStatus, ProcessStatus};
@@ -27,8 +27,7 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
     check_formats(&layout)?;
     let order = order(&layout, names)?;
     order.iter().try_for_each(|process| wait_until_spare(&layout, process, &interrupted))?;
-    layout.settings.extend(Setting::over_environment(settings)?);
-    Settings::from_table(layout.settings.clone())?;
+    layout.change_settings(settings)?;
     layout.save()?;
     if layout.routers == 1 && order.iter().any(|process| process.group().is_none()) {
         eprintln!("This cluster has only one router, so its clients will have to reconnect.");
