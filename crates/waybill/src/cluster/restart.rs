@@ -84,7 +84,7 @@ fn wait_until_spare(layout: &Layout, process: &Process, interrupted: &AtomicBool
         let others =
             layout.processes().into_iter().filter(|other| other.group() == process.group() && other.name != *name);
         let (well, unwell): (Vec<_>, Vec<_>) =
-            others.map(|other| ProcessStatus::ask(layout, other)).partition(ProcessStatus::is_healthy);
+            others.map(|other| ProcessStatus::ask(layout, other)).partition(|it| it.is_healthy() && !it.is_cut_off());
         let (other, need) = match unwell.first().filter(|_| launch::pid(layout, process).is_some()) {
             Some(other) if process.group().is_some() => (other, "a majority needs it"),
             Some(other) if well.is_empty() => (other, "clients need it"),

@@ -79,7 +79,7 @@ impl ClusterStatus {
         }
         let verdict = table::verdict(members.into_iter(), &refused);
         let console = self.console().map(|address| format!("\nConsole: {address}")).unwrap_or_default();
-        let cut_off = self.processes.iter().filter(|it| matches!(it.detail, Detail::Router { state: CUT_OFF, .. }));
+        let cut_off = self.processes.iter().filter(|it| it.is_cut_off());
         let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
         format!("{rows}\n\n{verdict}{cut_off}{console}\n{}", self.uri)
     }
@@ -132,6 +132,7 @@ impl ProcessStatus {
     pub(crate) fn complaint(&self) -> String {
         match (self.pid, self.wait()) {
             (None, _) => format!("{} is not running", self.name),
+            _ if self.is_cut_off() => format!("{} is cut off from the nodes", self.name),
             (_, None) => format!("{} does not answer", self.name),
             (_, Some(wait)) => format!("{} is waiting for {wait}", self.name),
         }
@@ -139,6 +140,10 @@ impl ProcessStatus {
 
     pub(crate) fn is_primary(&self) -> bool {
         self.node().is_some_and(|node| node.state == NodeState::Primary)
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        matches!(self.detail, Detail::Router { state: CUT_OFF, .. })
     }
 
     pub(crate) fn is_healthy(&self) -> bool {
