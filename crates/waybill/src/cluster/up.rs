@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use waybill_protocol::GroupId;
+use waybill_protocol::{GroupId, Membership};
 use waybill_server::{GroupName, Setting, Settings};
 
-use super::layout::{FORMAT, Layout, Process};
+use super::layout::{FORMAT, Kind, Layout, Process};
 use super::status::{ClusterStatus, ProcessStatus};
 use super::{launch, register, replace};
 
@@ -249,7 +249,10 @@ fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Resu
     let (mut serving_since, mut removed) = (None, None::<Vec<GroupId>>);
     loop {
         let status = ClusterStatus::gather(layout);
-        check_running(layout, status.processes.iter())?;
+        // A fourth or fifth member stops if its group has shrunk, which the layout may not say. A majority needs neither.
+        let is_added = |it: &&ProcessStatus| matches!(it.process.kind, Kind::Node { member, .. } if member.0 as usize > Membership::FOUNDERS);
+        let (added, needed): (Vec<_>, Vec<_>) = status.processes.iter().partition(is_added);
+        check_running(layout, needed.into_iter())?;
         // One that was removed with `removeShard` alone is still in the layout, and its data may have been deleted.
         if status.has_primary(GroupId::CATALOG) && started.elapsed() > STRAGGLER_TIME_MAX && removed.is_none() {
             removed = register::removed(layout).ok();
@@ -261,6 +264,10 @@ fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Resu
         if leaderless.is_none() && routers_are_up {
             let waited = serving_since.get_or_insert_with(Instant::now).elapsed();
             if waited > STRAGGLER_TIME_MAX || status.processes.iter().all(ProcessStatus::is_healthy) {
+                for gone in added.iter().filter(|it| it.pid.is_none()) {
+                    let advice = "If its group has shrunk, `waybill cluster shrink --dir` takes it off the list.";
+                    eprintln!("warning: {}\n{advice}", launch::last_words(layout, &gone.process));
+                }
                 return Ok(());
             }
         } else if started.elapsed() > SERVING_TIME_MAX {
