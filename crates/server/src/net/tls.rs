@@ -105,7 +105,10 @@ impl Loaded {
             }
         }
         Ok(Self {
-            mismatch: members.verify_client_cert(&own[0], &own[1..], UnixTime::now()).err(),
+            mismatch: members
+                .verify_client_cert(&own[0], &own[1..], UnixTime::now())
+                .and(check_names_a_member(&own[0]))
+                .err(),
             calling: client_config(secrets, &secrets.member())?,
             answering: server(&secrets.member(), members)?,
             drivers: server(&secrets.public(), WebPkiClientVerifier::no_client_auth())?,
@@ -167,9 +170,12 @@ impl Session {
     }
 
     fn check_member(&self) -> Option<()> {
-        let certificate = ParsedCertificate::try_from(self.connection.peer_certificates()?.first()?).ok()?;
-        rustls::client::verify_server_name(&certificate, &member_name()).ok()
+        check_names_a_member(self.connection.peer_certificates()?.first()?).ok()
     }
+}
+
+fn check_names_a_member(certificate: &CertificateDer) -> Result<(), rustls::Error> {
+    rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &member_name())
 }
 
 /// Trusts the cluster's authority, and shows the certificate in `identity`.
