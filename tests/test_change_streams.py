@@ -195,11 +195,13 @@ def test_update_lookup_finds_its_own_document_and_never_a_twin(client, db, colla
 
 
 @pytest.mark.waybill_only
-def test_nor_a_twin_that_came_after_the_collection_was_sharded(db):
-    db.a.insert_many({"_id": key, "site": "oslo"} for key in (1, 2))
+@pytest.mark.parametrize("first_site", ["oslo", "bergen", None])
+def test_nor_a_twin_that_came_after_the_collection_was_sharded(db, first_site):
+    db.a.insert_many({"_id": key, "site": first_site} for key in (1, 2))
     with db.a.watch() as stream:
         opening = stream.resume_token
     db.a.update_many({}, {"$set": {"paid": 1}})
+    db.a.update_many({}, {"$set": {"site": "oslo"}})
     shard(db.a, {"site": 1})
     db.command("insert", "a", documents=[{"_id": key, "site": "bergen"} for key in (1, 2)], allowTwins=True)
     db.a.update_one({"_id": 1, "site": "oslo"}, {"$set": {"paid": 2}})

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use futures::lock::Mutex;
 use futures::{StreamExt, stream};
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{CollectionId, Document, Position, Query, Timestamp, Yield, document_key};
 
-use crate::changes::Event;
+use crate::changes::{Changes, Event};
 use crate::error::{Cause, Fault};
 use crate::operation::{Operation, Scope};
 use crate::read::{Scan, ScanPlan, shared};
@@ -19,19 +20,26 @@ const AHEAD_BYTES_MAX: usize = 1 << 20;
 
 /// The documents of a stream's next few updates.
 #[derive(Default)]
-pub(super) struct LookedUp(BTreeMap<Position, Option<Document>>);
+pub(super) struct LookedUp {
+    found: BTreeMap<Position, Option<Document>>,
+    shardings: Shardings,
+}
+
+/// The last time at which each of some collections was not sharded.
+#[derive(Default)]
+struct Shardings(Mutex<BTreeMap<CollectionId, Timestamp>>);
 
 impl LookedUp {
     pub(super) fn bytes(&self) -> usize {
-        self.0.values().flatten().map(Document::len).sum()
+        self.found.values().flatten().map(Document::len).sum()
     }
 
     pub(super) fn has(&self, event: &Position) -> bool {
-        self.0.contains_key(event)
+        self.found.contains_key(event)
     }
 
     pub(super) fn take(&mut self, event: &Position) -> Option<Document> {
-        self.0.remove(event).flatten()
+        self.found.remove(event).flatten()
     }
 
     /// For the first of these events, and perhaps others. Gives the size of the first's.
@@ -42,11 +50,12 @@ impl LookedUp {
         is_dropped: impl Fn(&Event) -> bool,
     ) -> Result<usize, Cause> {
         let Some(first) = events.front().filter(|event| event.updated().is_some()) else { return Ok(0) };
-        if !self.0.contains_key(&first.position) {
+        if !self.found.contains_key(&first.position) {
             let later = events.iter().take(AHEAD_EVENTS_MAX).skip(1).filter(|event| !is_dropped(event));
             let updates = std::iter::once(first).chain(later).filter_map(|event| Some((event, event.updated()?)));
+            let shardings = &self.shardings;
             let reads = updates.map(|(event, (collection, key))| async move {
-                let read = Box::pin(look_up(operation, event, collection, trusted(key)));
+                let read = Box::pin(look_up(operation, shardings, event, collection, trusted(key)));
                 (&event.position, operation.worker.share_lookup(&event.position, read).await)
             });
             let (mut reads, mut bytes) = (stream::iter(reads).buffered(AT_ONCE), 0);
@@ -55,11 +64,36 @@ impl LookedUp {
             {
                 let found = found?;
                 bytes += found.as_ref().map_or(0, Document::len);
-                self.0.insert(position.clone(), found);
+                self.found.insert(position.clone(), found);
             }
         }
-        Ok(self.0[&first.position].as_ref().map_or(0, Document::len))
+        Ok(self.found[&first.position].as_ref().map_or(0, Document::len))
     }
+}
+
+impl Shardings {
+    /// No earlier than `from`. No entry says, so it is found by halving the catalog's past.
+    async fn find(&self, worker: &Changes, id: CollectionId, from: Timestamp) -> Result<Timestamp, Cause> {
+        let mut known = self.0.lock().await;
+        if let Some(&time) = known.get(&id) {
+            return Ok(time.max(from));
+        }
+        let (mut unsharded, mut sharded) = (from, worker.floor());
+        while sharded.0.saturating_sub(unsharded.0) > 1 {
+            let time = Timestamp(unsharded.0.midpoint(sharded.0));
+            let filter = rawdoc! { "id": i64::from(id.0), "layout.key": { "$type": "object" } };
+            match worker.read_entries_at(Some(time), filter).await {
+                Ok(found) if !found.is_empty() => sharded = time,
+                Err(cause) if !is_out_of_reach(&cause) => return Err(cause),
+                _ => unsharded = time,
+            }
+        }
+        Ok(*known.entry(id).or_insert(unsharded))
+    }
+}
+
+fn is_out_of_reach(cause: &Cause) -> bool {
+    matches!(cause.code, Code::SnapshotTooOld | Code::SnapshotUnavailable)
 }
 
 /// What has a key.
@@ -74,6 +108,7 @@ struct Matches {
 /// Nothing if the document has gone, or the name is now another collection's.
 async fn look_up(
     operation: &Operation,
+    shardings: &Shardings,
     event: &Event,
     id: CollectionId,
     key: &RawDocument,
@@ -81,9 +116,11 @@ async fn look_up(
     let find = async |key: &RawDocument, time| Box::pin(find(operation, &event.namespace, id, key, time)).await;
     let now = find(key, None).await?;
     let Some(shard_key) = now.lacked else { return Ok(now.only) };
-    match find(key, Some(event.position.time)).await {
+    // Until then the document had no twin, and the fields of its shard key could change as any others do.
+    let unsharded_at = shardings.find(&operation.worker, id, event.position.time).await?;
+    match find(key, Some(unsharded_at)).await {
         Ok(Matches { only: Some(then), .. }) => Ok(find(&document_key(Some(&shard_key), &then), None).await?.only),
-        Err(cause) if !matches!(cause.code, Code::SnapshotTooOld | Code::SnapshotUnavailable) => Err(cause),
+        Err(cause) if !is_out_of_reach(&cause) => Err(cause),
         _ => Ok(now.only),
     }
 }
