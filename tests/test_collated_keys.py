@@ -113,6 +113,12 @@ def test_short_words_are_sought_beside_the_largest_documents(db):
     assert claims.distinct("_id", {"note": {"$in": ["late", "lost"]}}) == [0]
 
 
+def test_a_comparison_is_charged_for_the_accents_after_its_last_letter(db):
+    db.notes.insert_one({"text": "a" + "\u0301\u0316" * 500_000})
+    with fails(146):
+        db.notes.find_one({"text": {"$gt": "z"}}, collation=CASELESS)
+
+
 @pytest.mark.parametrize("write", [pymongo.UpdateOne, pymongo.UpdateMany])
 def test_a_bad_collation_fails_only_its_own_statement(db, write):
     writes = [write({"site": "oslo"}, {"$inc": {"n": 1}}, upsert=True, collation=it) for it in ({"locale": "zz"}, None)]

@@ -59,7 +59,9 @@ pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
 /// Where a comparison is sure to end, if both are ASCII that far, and differ before it only in case.
 fn first_unlike_letter(a: &[u8], b: &[u8]) -> Option<usize> {
     let place = a.iter().zip(b).position(|(a, b)| !a.is_ascii() || !a.eq_ignore_ascii_case(b))?;
-    (a[place].is_ascii_alphabetic() && b[place].is_ascii_alphabetic() && !may_contract()).then_some(place)
+    // The collator looks ahead from a letter, through any number of combining marks.
+    let ends = |text: &[u8]| text[place].is_ascii_alphabetic() && text[place..].iter().take(8).all(u8::is_ascii);
+    (ends(a) && ends(b) && !may_contract()).then_some(place)
 }
 
 /// As much of `text` as a comparison can read: it ends when `other` runs out, and no collation ignores a letter.
