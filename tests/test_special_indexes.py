@@ -224,9 +224,9 @@ def test_each_kind_survives_a_move_a_failover_a_backup_and_an_export(tmp_path):
         check()
         with cluster.killed(cluster.primary(home)):
             check()
-        # An import admits no twins. It must say so, and replace nothing.
+        # An import brings twins back into a collection that it makes.
         waybill("export", "--uri", cluster.uri, "--out", tmp_path / "twins")
-        assert "E11000" in waybill("import", "--uri", cluster.uri, "--from", tmp_path / "twins", "--drop", succeeds=False)
+        waybill("import", "--uri", cluster.uri, "--from", tmp_path / "twins", "--drop")
         check()
         for save, load, twins in [("backup", "restore", (7, 57)), ("export", "import", (7,))]:
             depots.delete_many({"_id": "a7", "k": {"$nin": twins}})
