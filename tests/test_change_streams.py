@@ -233,6 +233,17 @@ def test_a_stream_that_is_far_behind_and_drops_events_answers_on_time(db):
         assert kinds(take(stream, 1)) == ["delete"]
 
 
+@pytest.mark.waybill_only
+def test_a_lookup_does_not_run_a_costly_filter_on_all_later_events(db):
+    db.a.insert_many({"_id": key} for key in range(256))
+    with db.b.watch() as stream:
+        stage = {"$changeStream": {"resumeAfter": stream.resume_token, "fullDocument": "updateLookup"}}
+    db.a.update_many({}, {"$set": {"n": 100_000}})
+    total = {"$reduce": {"input": {"$range": [0, "$updateDescription.updatedFields.n"]}, "initialValue": 0, "in": {"$add": ["$$value", "$$this"]}}}
+    with db.a.aggregate([stage, {"$match": {"$or": [{"documentKey._id": 0}, {"$expr": {"$lt": [total, 0]}}]}}], batchSize=1, maxTimeMS=5000) as cursor:
+        assert next(cursor)["fullDocument"] == {"_id": 0, "n": 100_000}
+
+
 def test_images_are_kept_only_while_the_option_is_on(db):
     collection = db.create_collection("a", **IMAGES)
     assert collection.options() == IMAGES

@@ -51,7 +51,10 @@ impl LookedUp {
     ) -> Result<usize, Cause> {
         let Some(first) = events.front().filter(|event| event.updated().is_some()) else { return Ok(0) };
         if !self.found.contains_key(&first.position) {
-            let later = events.iter().take(AHEAD_EVENTS_MAX).skip(1).filter(|event| !is_dropped(event));
+            // A filter may be costly, so this looks only as far ahead as one slice of work reaches.
+            let pacer = operation.worker.pacer();
+            let ahead = events.iter().take(AHEAD_EVENTS_MAX).skip(1).take_while(|_| !pacer.is_due());
+            let later: Vec<_> = ahead.filter(|event| !is_dropped(event)).collect();
             let updates = std::iter::once(first).chain(later).filter_map(|event| Some((event, event.updated()?)));
             let shardings = &self.shardings;
             let reads = updates.map(|(event, (collection, key))| async move {
