@@ -29,8 +29,10 @@ use crate::admission::headroom::Headroom;
 use crate::admission::slices::TimeSlices;
 
 const REQUESTS_MAX: usize = 100_000;
-/// Of the requests that are parked. Those that wait for locks get half, so that the holders' own are still let in.
+/// Of the requests that are parked.
 const PARKED_BYTES_MAX: usize = 256 << 20;
+/// For beginning to wait for a lock. It is lower, so that the holders' own requests are still let in.
+const PARKED_FOR_LOCKS_BYTES_MAX: usize = 192 << 20;
 /// `REQUESTS_MAX` is bound enough for requests up to this size.
 const SMALL_REQUEST_BYTES: usize = 1 << 10;
 /// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
@@ -71,6 +73,14 @@ pub(crate) struct StoreLag {
     pub(crate) applied_entry: u64,
 }
 
+impl Pressure {
+    /// Once much is parked, a request may take only a sixteenth of what is left. So large ones never shut out smaller ones.
+    fn has_room_for(&self, request: &Request, bytes_max: usize) -> bool {
+        self.parked_bytes < PARKED_BYTES_MAX / 2
+            || encoded_size(request) <= SMALL_REQUEST_BYTES.max(bytes_max.saturating_sub(self.parked_bytes) / 16)
+    }
+}
+
 impl Admission {
     pub(crate) fn new(overlay_bytes_max: usize, slice_rows_max: u32) -> Self {
         let (headroom, deferences) = Default::default();
@@ -80,7 +90,7 @@ impl Admission {
     pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
         let Demand { is_new, is_write, writes_alone_to } = Demand::of(request)?;
         let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
-        let lacks_room = pressure.parked_bytes >= PARKED_BYTES_MAX && encoded_size(request) > SMALL_REQUEST_BYTES;
+        let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX);
         if pressure.requests >= REQUESTS_MAX || lacks_room || is_write && pressure.overlay_bytes >= bytes_max {
             return Some(Failure::Overloaded);
         }
@@ -91,9 +101,7 @@ impl Admission {
 
     /// If not, the request waits in its router, which sends it again.
     pub(crate) fn admits_wait_for_lock(&self, request: &Request, pressure: Pressure) -> bool {
-        pressure.parked_bytes < PARKED_BYTES_MAX / 2
-            || Demand::of(request).is_none()
-            || encoded_size(request) <= SMALL_REQUEST_BYTES
+        Demand::of(request).is_none() || pressure.has_room_for(request, PARKED_FOR_LOCKS_BYTES_MAX)
     }
 
     /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their
