@@ -78,3 +78,14 @@ def test_an_exhaust_cursor_is_sent_unasked_and_no_faster_than_it_is_read(cluster
         time.sleep(0.5)
         assert sent() - before < 100 << 18
         assert [document["_id"] for document in cursor] == list(range(2, 200))
+
+
+def test_an_error_far_into_a_transactions_cursor_is_the_cursors_own(client, db):
+    db.things.insert_many({"_id": number} for number in range(5000))
+    share = {"share": {"$divide": [1, {"$subtract": [4000, "$_id"]}]}}
+    with client.start_session() as session:
+        session.start_transaction()
+        cursor = db.things.find({}, share, batch_size=2, session=session)
+        assert db.things.update_one({"_id": cursor.next()["_id"]}, {"$set": {"seen": True}}, session=session).modified_count == 1
+        with pytest.raises(Exception, match="by zero"):
+            list(cursor)

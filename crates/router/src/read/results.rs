@@ -10,7 +10,7 @@ use super::buffer::Buffer;
 use super::scan::{Next, Scan};
 use super::tail::Tail;
 use super::watch::ChangeStream;
-use crate::error::Cause;
+use crate::error::{Cause, is_transient};
 use crate::operation::Operation;
 use crate::runtime::Pacer;
 
@@ -32,6 +32,8 @@ pub(super) struct Results {
     pub(super) buckets: Option<Box<Buckets>>,
     /// From when it is put aside until its next batch is done, since that may wait for memory with all that it holds.
     kept: Option<Reservation>,
+    /// What reading ahead has met. It comes after all that was read before it.
+    failure: Option<Cause>,
 }
 
 /// A scan's documents, skipped, limited and projected.
@@ -108,6 +110,7 @@ impl Results {
             };
             let Some(document) = next else {
                 self.aggregation = None;
+                self.failure.take_if(|_| documents.is_empty()).map_or(Ok(()), Err)?;
                 break;
             };
             let with_it = bytes + document.len() + ELEMENT_BYTES;
@@ -139,10 +142,14 @@ impl Results {
         let (mut rest, mut pacer) = (Sorter::new(None, &operation.resources()), operation.worker.pacer());
         for place in 0_u64.. {
             let next = match &mut self.aggregation {
-                Some(aggregation) => aggregation.next(operation, &mut pacer).await?,
-                None => self.found.next(operation, &mut pacer).await?,
+                Some(aggregation) => aggregation.next(operation, &mut pacer).await,
+                None => self.found.next(operation, &mut pacer).await,
             };
-            let Some(document) = next else { break };
+            if next.as_ref().is_err_and(|cause| !is_transient(cause.code)) {
+                (self.failure, self.found) = (next.err(), Found::default());
+                break;
+            }
+            let Some(document) = next? else { break };
             rest.push(place.to_be_bytes().to_vec(), &document)?;
             while rest.spill()? {
                 pacer.pause_if_due().await;
@@ -207,6 +214,7 @@ impl Results {
         }
         self.ready.is_empty()
             && self.aggregation.is_none()
+            && self.failure.is_none()
             && self.changes.as_ref().is_none_or(|stream| stream.has_ended())
             && self.found.scan.as_ref().is_none_or(Scan::is_exhausted)
     }
