@@ -49,7 +49,7 @@ pub use index::{
     Rings, Sample, TIME_INDEX, UNLISTED_INDEXES, Union, plan, plan_again, plan_for, stored_key,
 };
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
-pub use metadata::{Measured, NO_METADATA};
+pub use metadata::{Measured, NO_METADATA, forgetting_places};
 pub use pipeline::PARSED_GROWTH;
 pub use pipeline::{
     Access, Destination, Environment, Feed, Host, Merge, Partial, Pipeline, Source, Task, Unmatched, lets_filters_past,

@@ -221,6 +221,15 @@ pub(crate) fn map_fields(container: Value, mut map: impl FnMut(&str, Value) -> R
     Ok(out.into_value(container.kind))
 }
 
+/// A stage after which no `$meta` tells anything of the places that these have searched, if they have.
+pub fn forgetting_places<'a>(mut stages: impl Iterator<Item = &'a RawDocument>) -> Option<RawDocumentBuf> {
+    stages.any(|stage| after_dollars(stage.as_bytes()).any(|name| name.starts_with(b"geoNear\0"))).then(|| {
+        let no = ValueBuf::from(false);
+        let fields = ValueBuf::document([Measure::Distance, Measure::Place].map(|it| (it.field(), no.view())));
+        bson::rawdoc! { "$project": crate::trusted(fields.view().bytes).to_owned() }
+    })
+}
+
 pub(crate) fn names_metadata(bytes: &[u8]) -> bool {
     after_dollars(bytes).any(|name| name.starts_with(b"meta\0"))
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::{Route, database_of};
-use waybill_document::{Code, Collation, field, lets_filters_past, trusted};
+use waybill_document::{Code, Collation, field, forgetting_places, lets_filters_past, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::commands::Find;
@@ -50,8 +50,12 @@ impl Operation {
 
     /// With a limit that nothing reaches, if its reader's filters must be kept from what it drops: none is moved past one.
     pub(super) fn stages_of_view(&self, view: &Resolved) -> Vec<Document> {
-        let needs_barrier = !self.sees_beneath(view) && lets_filters_past(view.stages.iter().map(|it| trusted(it)));
-        view.stages.iter().cloned().chain(needs_barrier.then(|| shared(rawdoc! { "$limit": i64::MAX }))).collect()
+        if self.sees_beneath(view) {
+            return view.stages.to_vec();
+        }
+        let own = || view.stages.iter().map(|it| trusted(it));
+        let barriers = [lets_filters_past(own()).then(|| rawdoc! { "$limit": i64::MAX }), forgetting_places(own())];
+        view.stages.iter().cloned().chain(barriers.into_iter().flatten().map(shared)).collect()
     }
 
     /// The index would give away the order of a hidden field, and a sparse one who has it. `$natural` names none.
