@@ -49,6 +49,14 @@ def test_racing_upserts_by_the_shard_keys_subdocument_make_one_document(db):
     assert [pallet["visits"] for pallet in pallets.find()] == [4] * 20
 
 
+def test_an_open_transactions_upsert_holds_up_no_other_of_its_shard_key(db):
+    pallets = two_ranges(db, "site", collation=CASELESS)
+    with db.client.start_session() as session, session.start_transaction(), pymongo.timeout(20):
+        for serial, within in enumerate([session, None]):
+            pallets.update_one({"site": "oslo", "serial": serial}, {"$set": {"paid": True}}, upsert=True, session=within)
+    assert pallets.count_documents({}) == 2
+
+
 def test_an_upsert_by_id_finds_another_spelling_in_another_group(db):
     pallets = two_ranges(db, "_id", collation=CASELESS)
     pallets.insert_one({"_id": "oslo", "version": 2})

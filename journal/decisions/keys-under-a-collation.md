@@ -14,6 +14,7 @@
 | Lock a *turn*: an `_id` that is an array of the collated key's hash, which no document can have | Chosen. It is an ordinary `Reserve`, so it needs no gate and outlives an election. A collision only makes strangers queue |
 
 The turn is locked in every group that was searched, since routers on either side of a move may disagree on the first. The holder then searches again.
+A shard key's turn is not taken in a client's transaction, nor by an upsert that gives an `_id`.
 Rivals that use different collations and different spellings take different turns, unless they give the `_id` of a collection that has a default.
 
 ## Ordering twins

@@ -348,7 +348,7 @@ impl Operation {
         let group = route.owner(trusted(&document))?;
         if let Some(query) = write.query()
             && let filter = Filter::parse(trusted(&query.filter))?
-            && let Some(failed) = self.reserve(route, &filter, &document, group).await?
+            && let Some(failed) = self.reserve(route, &filter, &document, group, absence.is_some()).await?
         {
             return Ok(Some((Some(group), failed)));
         }

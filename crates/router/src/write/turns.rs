@@ -27,11 +27,12 @@ impl Operation {
         filter: &Filter,
         document: &Document,
         owner: GroupId,
+        searches_again: bool,
     ) -> Result<Option<StatementResult>, Fault> {
         let searched = route.targets_of(filter);
         let Some((first, rest)) = searched.split_first().filter(|_| searched[..] != [owner]) else { return Ok(None) };
         let id = filter.constrains_id().then(|| id_of(document)).transpose()?;
-        let turns = turns(route, filter, id.as_ref())?;
+        let turns = turns(route, filter, id.as_ref(), searches_again)?;
         // Rivals queue at the first group, and so do not deadlock in the others.
         for groups in [std::slice::from_ref(first), rest] {
             let mut round = Round::default();
@@ -65,9 +66,10 @@ pub(super) fn must_search_again(route: &Route, text: &Document) -> bool {
     !route.names_one_document(trusted(text)) && Filter::parse(trusted(text)).is_ok_and(gives_key)
 }
 
-fn turns(route: &Route, filter: &Filter, id: Option<&Document>) -> Result<Vec<Document>, Cause> {
-    let shard_key: Option<Vec<_>> =
-        route.shard_key().and_then(|key| key.paths().map(|path| filter.given(path)).collect());
+fn turns(route: &Route, filter: &Filter, id: Option<&Document>, searches_again: bool) -> Result<Vec<Document>, Cause> {
+    // Many documents share a shard key. Its turn serves only a second search, and only if no `_id` tells rivals from strangers.
+    let pattern = route.shard_key().filter(|_| searches_again && filter.given("_id").is_none());
+    let shard_key: Option<Vec<_>> = pattern.and_then(|key| key.paths().map(|path| filter.given(path)).collect());
     let id = Vec::from_iter(id.and_then(|id| field(trusted(id), "_id")));
     let mut turns = Vec::from_iter(turn(filter.collation(), &shard_key.unwrap_or_default())?);
     for collation in [filter.collation(), route.binding().collation()] {
