@@ -47,15 +47,15 @@ impl<'a> Plan<'a> {
     }
 
     /// The same on all the machines of one restore.
-    pub(super) fn outline(&self, client: &mut Client) -> Result<String> {
+    pub(super) fn outline(&self, zone_ranges: &ZoneRanges) -> Result<String> {
         let mut outline = self.manifest.outline()?;
-        outline.extend(self.zone_ranges(client)?.values().flatten().flat_map(|range| range.as_bytes()));
+        outline.extend(zone_ranges.values().flatten().flat_map(|range| range.as_bytes()));
         Ok(format!("{}/{}", &sum(outline)[..32], self.args.part.machines()))
     }
 
     /// Whether the run created its parts as they would be now. The zones of a collection that it replaces may have changed.
     pub(super) fn still_suits(&self, client: &mut Client, run: &str) -> Result<bool> {
-        Ok(LoadProgress::read(client, run)?.has_begun(&self.outline(client)?))
+        Ok(LoadProgress::read(client, run)?.has_begun(&self.outline(&self.zone_ranges(client)?)?))
     }
 
     /// Of each part under its staged name, or else of what has its real one.

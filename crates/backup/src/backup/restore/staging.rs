@@ -196,7 +196,7 @@ impl<'a> Staging<'a> {
         marker.create(self.client)?;
         leftovers.into_iter().try_for_each(|name| in_staging(name).drop(self.client))?;
         self.plan.parts(&run).try_for_each(|part| part.create(self.client, zone_ranges))?;
-        let plan = self.plan.outline(self.client)?;
+        let plan = self.plan.outline(zone_ranges)?;
         LoadProgress::read(self.client, &run)?.begin(self.client, &plan)?;
         Ok(run)
     }
