@@ -8,7 +8,7 @@ pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
 use waybill_document::{IndexSpec, field};
 use waybill_protocol::RESTORING_OPTION;
 
-use crate::client::{ADMIN, Client, code_of, documents};
+use crate::client::{ADMIN, Client, code_of, documents, may_pass};
 
 pub(crate) const LIFETIME: &str = "expireAfterSeconds";
 /// Begins the name of a collection in which `$out` gathers its results.
@@ -263,6 +263,23 @@ impl Definition {
 
     pub(crate) fn is_placeholder(&self) -> bool {
         self.options.get_str(RESTORING_OPTION).is_ok_and(|stage| stage == "adding")
+    }
+
+    /// For one that has been listed. False unless both are views, and this one now has the other's query. A refusal is no error:
+    /// the user may lack the right, or the query may not yet suit the other views.
+    pub(crate) fn try_redefine_view(&self, client: &mut Client, like: &Self) -> Result<bool> {
+        if !self.is_view() || !like.is_view() || field(&self.options, "collation") != field(&like.options, "collation")
+        {
+            return Ok(false);
+        } else if self.options == like.options {
+            return Ok(true);
+        }
+        let mut command = rawdoc! {"collMod": self.name.as_str()};
+        without(&like.options, "collation").iter().flatten().for_each(|(name, value)| command.append(name, value));
+        match client.change(&self.database, &command) {
+            Err(error) if !may_pass(code_of(&error)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Frees the name, if the cluster has a view under it. A rename replaces only a collection.

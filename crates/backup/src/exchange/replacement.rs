@@ -7,11 +7,10 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use bson::oid::ObjectId;
 use bson::rawdoc;
-use waybill_document::field;
 
 use super::load::Loaded;
 use super::time_series;
-use crate::client::{Client, code_of, may_pass};
+use crate::client::Client;
 use crate::definition::Definition;
 use crate::hex;
 
@@ -83,23 +82,8 @@ impl Replacement {
 }
 
 impl Swap {
-    /// A refusal leaves it to the next steps: the user may lack the right, or it may not yet suit the other views.
     fn redefine(&self, client: &mut Client) -> Result<()> {
-        let (new, mut command) = (&self.new.options, rawdoc! {"collMod": self.real.name.as_str()});
-        let differs_only_in_query = |old: &Definition| {
-            old.is_view() && old.options != *new && field(&old.options, "collation") == field(new, "collation")
-        };
-        if !self.new.is_view() || !self.old.as_ref().is_some_and(differs_only_in_query) {
-            return Ok(());
-        }
-        new.iter()
-            .flatten()
-            .filter(|(name, _)| name.as_str() != "collation")
-            .for_each(|(name, it)| command.append(name, it));
-        match client.change(&self.real.database, &command) {
-            Err(error) if !may_pass(code_of(&error)) => Ok(()),
-            outcome => outcome,
-        }
+        self.old.as_ref().map_or(Ok(()), |old| old.try_redefine_view(client, &self.new).map(drop))
     }
 
     fn has_view(&self, client: &mut Client, view: &Definition) -> Result<bool> {

@@ -108,6 +108,9 @@ impl<'a> Publishing<'a> {
         progress.note_opening(self.client, self.plan.manifest.timestamp())?;
         for view in &views {
             if replaces {
+                if before.get(view).map_or(Ok(false), |old| old.try_redefine_view(self.client, view))? {
+                    continue;
+                }
                 view.drop(self.client)?;
             }
             view.create_as_it_was(self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
