@@ -60,10 +60,13 @@ impl Outcomes<'_> {
 
     /// Once all of the backup is in place, its commits are whole again, whatever restores since its time had made of them.
     pub(super) fn unmark_all(self, client: &mut Client) -> Result<()> {
-        if !self.are_of_this_cluster(client)? {
-            return Ok(());
-        }
-        match page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name(), "since": self.manifest.timestamp()}) {
+        // No restore here has harmed another cluster.
+        let since = if self.are_of_this_cluster(client)? {
+            self.manifest.timestamp()
+        } else {
+            Timestamp { time: 0, increment: 0 }
+        };
+        match page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name(), "since": since}) {
             // A router of format 30 makes no mark that could be taken back.
             Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => Ok(()),
             outcome => outcome,
