@@ -137,7 +137,7 @@ impl Coordinator {
             self.check_outcome_known(id).await?;
         }
         if shown == Shown::Nothing {
-            self.set_fence_bit(id, PROVEN).await?;
+            Self::of(&self.with_reserve()).set_fence_bit(id, PROVEN).await?;
         }
         Ok(shown != Shown::Commit)
     }
@@ -228,7 +228,7 @@ impl Coordinator {
     async fn check_outcome_known(&self, id: TransactionId) -> Result<(), Cause> {
         match self.doubt_about(id).await? {
             None => return Ok(()),
-            Some(Doubt::Blind) => self.set_fence_bit(id, UNKNOWN).await?,
+            Some(Doubt::Blind) => Self::of(&self.with_reserve()).set_fence_bit(id, UNKNOWN).await?,
             Some(Doubt::Recorded | Doubt::Unwitnessed) => {}
         }
         Err(lost_outcome())
@@ -276,7 +276,7 @@ impl Coordinator {
             Shown::OnlyWrite => rawdoc! { "$bit": { "numbers": { "or": bit }, "written": { "or": bit } } },
             _ => rawdoc! { "$bit": { "numbers": { "or": bit } } },
         };
-        self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+        self.with_reserve().upsert_in_catalog(SystemCollection::Fences, filter, change).await
     }
 
     /// It fences nothing.

@@ -82,3 +82,10 @@ fn a_collection_that_is_being_dropped_is_read_as_whole_or_as_missing() {
         fill_at_every_step(has_reserve, drop, |cluster| assert!(matches!(count(cluster, STOCK), 3 | 0)));
     }
 }
+
+#[test]
+fn a_status_settles_within_the_reserve() {
+    let mut cluster = Cluster::with_stock();
+    cluster.set_disk_full(GroupId::CATALOG, true);
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+}
