@@ -31,7 +31,7 @@ A cluster that has had format 30 counts as having a silent router, since those d
   Each new session then also costs the catalog about two writes for each router, and a document.
 - A backup from then on, or from after a blind loss, restores with unknown outcomes until `forgetUnknownOutcomes` is run.
 - Each commit and retryable write updates a table in its router. Past about 128,000 sessions, and at a stop, that goes to the catalog, at about 20 bytes a session, for good.
-- A router that starts while the catalog has no room at all, reserve included, commits nothing until it has.
+- A router that starts while the catalog cannot even write its log commits nothing until it can.
 - A status of `aborted` takes one more read of the catalog, and one more write.
 
 ## What is still left

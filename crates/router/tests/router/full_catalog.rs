@@ -89,3 +89,13 @@ fn a_status_settles_within_the_reserve() {
     cluster.set_disk_full(GroupId::CATALOG, true);
     assert_eq!(cluster.status(1, id(1)), Status::Aborted);
 }
+
+#[test]
+fn a_router_that_starts_once_the_reserve_has_gone_commits() {
+    let mut cluster = Cluster::with_stock();
+    cluster.set_disk_full(GroupId::CATALOG, true);
+    cluster.set_no_room(GroupId::CATALOG);
+    cluster.restart_router(0);
+    cluster.write_in(0, id(1), vec![add(1, 1)]).unwrap();
+    cluster.commit(0, id(1), None).unwrap();
+}

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
 use waybill_document::{Cap, Code, Error, Filter, MetaField, Update, UpdateContext, WorkMeter, check_stored, trusted};
-use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
+use waybill_protocol::{Change, CollectionId, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
 
 use crate::base::halt::{Result, disk_full, fail};
 use crate::base::keys::DocumentKey;
@@ -55,7 +55,9 @@ fn execute_metered(
     change: &Change,
     meter: &WorkMeter,
 ) -> Result<Executed> {
-    if env.disk_full() && !(context.may_use_reserve && txns.has_room_to_rule(env, log)) {
+    // A router commits nothing anywhere until it has stored one small document there, so that may take the very last room.
+    let is_registration = context.collection.id() == CollectionId::LOSS_WATERMARKS;
+    if env.disk_full() && !(context.may_use_reserve && (is_registration || txns.has_room_to_rule(env, log))) {
         return Err(disk_full());
     }
     if context.collection.has_moved_under(change, context.snapshot) {
