@@ -36,6 +36,8 @@ impl VersionGate {
     pub const LARGE_SHAPES: Self = Self(31);
     /// A row lists the capped collections that have evictions to come.
     pub const OVERFULL: Self = Self(31);
+    /// A capped document's position may take it past the limit on size.
+    pub const UNCOUNTED_POSITIONS: Self = Self(31);
     /// An upsert may carry the document that it is to insert.
     pub const SUPPLIED_UPSERTS: Self = Self(31);
     /// An index may be made unique where it stands, by way of a trial.

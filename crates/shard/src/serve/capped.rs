@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bson::oid::ObjectId;
 use bson::rawdoc;
-use waybill_document::{Cap, Code, Origin, WorkMeter, trusted};
+use waybill_document::{Cap, Code, DOCUMENT_BYTES_MAX, Origin, WorkMeter, trusted};
 use waybill_protocol::{Change, CollectionId, Document, Query, StatementResult, Target, Timestamp, VersionGate};
 use waybill_storage::{Store, StoreError};
 
@@ -95,7 +95,16 @@ pub(super) fn positioned(
         }
         None => next_position(env, log, data, txns, context)?,
     };
-    Ok(Cap::with_position(trusted(after), Some(position)).into_bytes().into())
+    let stored = Cap::with_position(trusted(after), Some(position)).into_bytes();
+    if stored.len() > DOCUMENT_BYTES_MAX
+        && !VersionGate::UNCOUNTED_POSITIONS.is_open_at(version::of_group(log.view(context.store))?)
+    {
+        return Err(fail(
+            Code::BadValue,
+            "a capped collection takes so large a document only once the upgrade is finalised",
+        ));
+    }
+    Ok(stored.into())
 }
 
 /// One step's worth of what must go for the collection to be within its cap, with any `new` document. The newest always stays.

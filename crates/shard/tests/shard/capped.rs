@@ -136,3 +136,11 @@ fn a_late_copy_of_an_insert_evicts_nothing() {
     assert!(!result(primary.call(request)).is_error());
     assert_eq!(ids(&mut primary, rawdoc! {}).len(), ENTRIES as usize);
 }
+
+#[test]
+fn the_largest_document_waits_for_the_end_of_an_upgrade() {
+    let largest = || insert(rawdoc! { "_id": -1, "text": "x".repeat(waybill_document::DOCUMENT_BYTES_MAX - 25) });
+    let mut primary = full_log();
+    assert!(primary.write(largest()).is_error());
+    assert!(!finalised(primary).write(largest()).is_error());
+}
