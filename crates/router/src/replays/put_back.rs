@@ -6,6 +6,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use waybill_document::Code;
 use waybill_protocol::TransactionId;
 
 use super::Replays;
@@ -13,13 +14,14 @@ use crate::commit::lost_outcome;
 use crate::error::Cause;
 
 impl Replays {
-    /// It fails too if the groups that could tell are away.
+    /// It fails with `HostUnreachable` if no group answers.
     pub async fn check_not_put_back(&self, id: TransactionId) -> Result<(), Cause> {
         if !self.may_be_blind(id.session) || !self.may_lack_witness() {
             return Ok(());
         }
+        let unheard = || Cause::new(Code::HostUnreachable, "no group answers this router");
+        let batches = self.unless_electing(self.batches_at_last_erasure()).await?.ok_or_else(unheard)?;
         let is_old = async {
-            let batches = self.batches_at_last_erasure().await?;
             self.heed_numbers_put_back(batches).await?;
             Ok(batches > 0 && self.may_be_transaction_before_loss(id).await?)
         };

@@ -68,7 +68,11 @@ pub(crate) async fn confirm_rerun(call: &Call<'_>, error: waybill_router::Error)
     match call.worker().check_not_put_back(id).await {
         Ok(()) => error,
         Err(cause) => {
-            let advice = if call.name == "commitTransaction" { Advice::RepeatCommit } else { Advice::None };
+            let advice = match cause.code {
+                _ if call.name == "commitTransaction" => Advice::RepeatCommit,
+                Code::HostUnreachable => Advice::HangUp,
+                _ => Advice::None,
+            };
             waybill_router::Error { cause, advice }
         }
     }
