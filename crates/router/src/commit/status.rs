@@ -231,7 +231,12 @@ impl Coordinator {
             Some(Doubt::Blind) => Self::of(&self.with_reserve()).set_fence_bit(id, UNKNOWN).await?,
             Some(Doubt::Recorded | Doubt::Unwitnessed) => {}
         }
-        Err(lost_outcome())
+        let unknown = lost_outcome();
+        if !self.may_be_blind(id.session) || !self.may_lack_witness() {
+            return Err(unknown);
+        }
+        let remedy = "New transactions settle again after forgetUnknownOutcomes: run it once no client uses an ID from before the loss";
+        Err(Cause::new(unknown.code, format!("{}. {remedy}", unknown.message)))
     }
 
     /// Why a lost group may have committed an ID that no other has, by the losses that this router knows of. It stores nothing.
