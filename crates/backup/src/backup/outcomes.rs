@@ -8,7 +8,7 @@ use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocu
 use waybill_document::Code;
 
 use super::checksums::Sums;
-use super::manifest::{DataFile, MANIFEST, Manifest};
+use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, code_of};
@@ -160,7 +160,8 @@ impl Outcomes<'_> {
 
     /// As errors will give it.
     fn name(self) -> String {
-        format!("backup {} of {}", &self.sums.0[MANIFEST][..16], self.manifest.date())
+        let (seconds, increment) = self.manifest.time;
+        format!("backup {seconds},{increment} of {}", self.manifest.date())
     }
 }
 
