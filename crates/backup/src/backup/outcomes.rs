@@ -8,6 +8,7 @@ use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocu
 use waybill_document::Code;
 
 use super::checksums::Sums;
+use super::losses::Losses;
 use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
@@ -49,8 +50,13 @@ impl Outcomes<'_> {
             let time = self.manifest.timestamp();
             return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": time});
         }
-        let are_in_doubt = is_partial && !self.are_of_this_cluster(client)?;
-        self.send(client, if are_in_doubt { Sent::AllInDoubt } else { Sent::All })
+        let sent = match is_partial {
+            true if !self.are_of_this_cluster(client)? => Sent::AllInDoubt,
+            // So may this cluster's own, once it has lost a group.
+            true if !Losses::fetch(client)?.0.is_empty() => Sent::Spared,
+            _ => Sent::All,
+        };
+        self.send(client, sent)
     }
 
     /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not in the backup.
