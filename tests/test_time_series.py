@@ -5,7 +5,7 @@ import json
 
 import bson
 import pytest
-from harness import eventually, fails, shard
+from harness import eventually, fails
 from tools import definition, waybill
 
 SERIES = {"timeField": "at", "metaField": "reefer"}
@@ -58,22 +58,6 @@ def test_an_import_gives_it_only_the_indexes_that_it_had(cluster, db, tmp_path):
     db.client.drop_database(db)
     waybill("import", "--uri", cluster.uri, "--from", tmp_path)
     assert [definition(db[name]) for name in names] == defined
-
-
-@pytest.mark.waybill_only
-@pytest.mark.parametrize("key", [None, {"reefer": "hashed"}])
-def test_the_order_of_a_series_fields_does_not_split_it(db, key):
-    readings = db.create_collection("readings", timeseries=SERIES)
-    if key:
-        shard(readings, key)
-    ordered, other = {"bay": [{"a": 1, "b": 2}], "site": "oslo"}, {"site": "oslo", "bay": [{"b": 2, "a": 1}]}
-    readings.insert_many({"at": NOW, "reefer": it} for it in (ordered, other))
-    readings.update_one({"_id": 1}, {"$set": {"at": NOW, "reefer": other}}, upsert=True)
-    assert list(readings.aggregate([{"$sortByCount": "$reefer"}])) == [{"_id": ordered, "count": 3}]
-    assert readings.delete_many({"reefer": ordered}).deleted_count == 3
-    for _ in range(2):
-        readings.update_one({"reefer": other, "at": NOW}, {"$inc": {"n": 1}}, upsert=True)
-    assert [it["n"] for it in readings.find()] == [2]
 
 
 def test_it_can_be_created_again_with_its_options_written_otherwise(db):

@@ -1,14 +1,17 @@
-# A time series split a sensor by the order of its fields
+# A time series splits a sensor by the order of its fields
 
-*2027-01-09 · queries · fixed*
+*2027-01-09 · queries · open*
 
-Found by the independent check of public reports, 2027-01-09. `{site, bay}` and `{bay, site}` were two series, so totals were split and deletes missed.
+**Found by** the independent check of public reports, 2027-01-09.
 
-**Cause.** MongoDB sorts the names within a `metaField` as it inserts. Waybill did not.
+**How it showed.** `{site, bay}` and `{bay, site}` were two series, so totals were split and deletes missed.
 
-**Fix.** `MetaField` sorts them, in the router, since the shard key may lie there. MongoDB 8.3 sorts neither a filter nor what an update sets, so nor does Waybill.
-An upsert is sorted unless its own filter would then miss it, and a restore changes nothing. Where sorting changes the shard key it waits for the gate `SORTED_SERIES_KEYS`.
+**Cause.** MongoDB sorts the names within a `metaField` as it inserts. Waybill does not.
 
-**Cost.** Measurements that are stored keep their order, so a writer whose order is fixed but unsorted has them apart from its new ones until they are rewritten. The changelog gives the step.
+**What failed.** b748f878 sorted them in the router, and was undone, since it did more harm than the bug. A collection that was zoned by its whole `metaField`
+[stored new measurements outside their zone](../security/bug-upgrade_sends_a_time_series_out_of_its_zone.md), [an upsert passed a unique index](bug-upsert_of_a_measurement_passes_a_unique_index.md),
+and a writer with one fixed order had its new measurements parted from its old.
 
-**Test.** `test_the_order_of_a_series_fields_does_not_split_it`.
+**Not tried.** Sorting only in collections that are created with a mark, which backups would have to keep, and sorting their zones' bounds and upserts' filters too.
+
+**Test.** The script, as an expected failure.

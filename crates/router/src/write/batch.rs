@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_catalog::{Route, Stage};
-use waybill_document::{Code, Collation, MetaField, Origin, WorkMeter, field, trusted};
+use waybill_document::{Code, Collation, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::haul::Haul;
@@ -266,7 +266,6 @@ impl Operation {
             rarely(|| self.post_ahead(batch, route)).await?;
         }
         let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
-        let meta_field = MetaField::of_options(trusted(&route.entry().options));
         let (mut expects_departure, mut upserts) = (batch.writes.len() == 1, 0);
         while let Some((index, search)) = batch.order.peek().filter(|_| !round.is_full()) {
             if pacer.is_due() {
@@ -281,10 +280,6 @@ impl Operation {
                 break;
             }
             let mut bound = write.bound(route).map(Box::new);
-            // A restore brings measurements back as they were.
-            if let Some(meta) = meta_field.filter(|_| !self.write_options.allows_twins) {
-                bound = rarely(|| write.sorted(&self.worker, route, meta)).await?.map(Box::new).or(bound);
-            }
             // An earlier write of this round may be the one to make the collection.
             if route.entry().stage == Stage::Provisional && !write.is_upsert() && write.needs_index() {
                 if !round.is_empty() {

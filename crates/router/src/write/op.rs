@@ -6,10 +6,10 @@ use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, cstr};
 use waybill_catalog::Route;
 use waybill_document::{
-    Code, Filter, MetaField, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as,
-    timeless_clauses, trusted,
+    Code, Filter, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as, timeless_clauses,
+    trusted,
 };
-use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target, VersionGate};
+use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
 use super::Writes;
 use crate::error::{Cause, unexpected_reply};
@@ -86,21 +86,6 @@ impl WriteOp {
             *query = bound;
         }
         Some(write)
-    }
-
-    /// As `MetaField::sorted`, for an insert.
-    pub(super) async fn sorted(
-        &self,
-        worker: &Writes,
-        route: &Route,
-        meta: MetaField<'_>,
-    ) -> Result<Option<Self>, Cause> {
-        let WriteOp::Insert(document) = self else { return Ok(None) };
-        let Some(sorted) = meta.sorted(trusted(document))? else { return Ok(None) };
-        // Through a router of format 30, a retry would look for its receipt in another group.
-        let may_sort = route.shard_key().is_none_or(|key| key.has_identical_shard_keys(trusted(document), &sorted))
-            || worker.is_open(VersionGate::SORTED_SERIES_KEYS).await?;
-        Ok(may_sort.then(|| WriteOp::Insert(sorted.into_bytes().into())))
     }
 
     /// Whether it fails in a collection that lacks some index.
@@ -253,11 +238,7 @@ impl WriteOp {
     /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.
     ///
     /// The router makes it, since its shard key may come from the clock, and a group's copy could then belong elsewhere.
-    pub(super) async fn new_document(
-        &self,
-        worker: &Writes,
-        route: &Route,
-    ) -> Result<Option<(Document, StatementResult)>, Cause> {
+    pub(super) async fn new_document(&self, worker: &Writes) -> Result<Option<(Document, StatementResult)>, Cause> {
         if let WriteOp::Insert(document) = self {
             let document = storable(trusted(document), || ObjectId::from_bytes(worker.object_id()))?.into_owned();
             let inserted = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
@@ -272,7 +253,6 @@ impl WriteOp {
         let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
         let context = UpdateContext { now, timestamp };
         let document = update.upsert(&filter, &context, ObjectId::from_bytes(worker.object_id()))?;
-        let document = MetaField::upserted(trusted(&route.entry().options), &filter, document)?;
         let document = Document::from(document.into_bytes());
         let image = (*image == Some(Image::After)).then(|| document.clone());
         let upserted_id = Some(id_of(&document)?);

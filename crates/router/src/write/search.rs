@@ -342,7 +342,7 @@ impl Operation {
             return Ok((result != StatementResult::NO_MATCH).then_some((Some(group), result)));
         }
         write.check()?;
-        let Some((document, upserted)) = write.new_document(&self.worker, route).await? else {
+        let Some((document, upserted)) = write.new_document(&self.worker).await? else {
             return Ok(Some((None, StatementResult::NO_MATCH)));
         };
         let group = route.owner(trusted(&document))?;

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
-use waybill_document::{Cap, Code, Error, Filter, MetaField, Update, UpdateContext, WorkMeter, check_stored, trusted};
+use waybill_document::{Cap, Code, Error, Filter, Update, UpdateContext, WorkMeter, check_stored, trusted};
 use waybill_protocol::{Change, CollectionId, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
 
 use crate::base::halt::{Result, disk_full, fail};
@@ -154,7 +154,6 @@ fn execute_metered(
                 txns.await_upserts(context.collection.id(), &search.filter)?;
             }
             let new = update.upsert(&search.filter, &clock_for(env, log, update), ObjectId::from_bytes(*new_id))?;
-            let new = MetaField::upserted(trusted(&context.collection.definition.options), &search.filter, new)?;
             let new = Document::from(new.into_bytes());
             let image = (*image == Some(Image::After)).then(|| new.clone());
             let result =
