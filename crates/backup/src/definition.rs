@@ -11,7 +11,7 @@ use waybill_protocol::RESTORING_OPTION;
 use crate::client::{ADMIN, Client, code_of, documents, may_pass};
 
 pub(crate) const LIFETIME: &str = "expireAfterSeconds";
-/// Begins the name of a collection in which `$out` gathers its results.
+/// With an ObjectId, or in MongoDB a UUID, the name of a collection in which `$out` gathers its results.
 pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;

@@ -1,6 +1,7 @@
 //! What is to be carried, and what cannot be. The target itself is the judge: each definition is tried on it, empty.
 
 use anyhow::{Context, Result, ensure};
+use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, Uuid, rawdoc};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +48,11 @@ impl Selection {
 
     pub(super) fn includes(&self, it: &Definition) -> bool {
         !NEVER_CARRIED.contains(&it.database.as_str())
-            && !["system.", OUT_STAGING].iter().any(|prefix| it.name.starts_with(prefix))
+            && !it.name.starts_with("system.")
+            && !it
+                .name
+                .strip_prefix(OUT_STAGING)
+                .is_some_and(|id| Uuid::parse_str(id).is_ok() || ObjectId::parse_str(id).is_ok())
             && !it.options.get_bool("temp").unwrap_or(false)
             && (self.collection.is_empty() || self.collection.iter().any(|choice| names(choice, it)))
             && !self.excludes(it)
