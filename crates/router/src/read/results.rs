@@ -2,7 +2,7 @@
 
 use bson::RawDocumentBuf;
 use waybill_catalog::Buckets;
-use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, Sorter, trusted};
+use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, trusted};
 use waybill_protocol::Document;
 
 use super::aggregate::Aggregation;
@@ -139,23 +139,31 @@ impl Results {
 
     /// Reads all the rest of a scan or a pipeline now. What memory cannot hold goes to the disk.
     pub(super) async fn read_to_end(&mut self, operation: &mut Operation) -> Result<(), Cause> {
-        let (mut rest, mut pacer) = (Sorter::new(None, &operation.resources()), operation.worker.pacer());
-        for place in 0_u64.. {
-            let next = match &mut self.aggregation {
-                Some(aggregation) => aggregation.next(operation, &mut pacer).await,
-                None => self.found.next(operation, &mut pacer).await,
+        let (share, mut pacer) = (operation.share(), operation.worker.pacer());
+        let (mut rest, mut held, mut spill_at) = (Buffer::default(), share.reserve(), LOAN_STEP_BYTES);
+        loop {
+            let next = match (self.ready.pop()?, &mut self.aggregation) {
+                (Some(ready), _) => Ok(Some(ready)),
+                (None, Some(aggregation)) => aggregation.next(operation, &mut pacer).await,
+                (None, None) => self.found.next(operation, &mut pacer).await,
             };
             if next.as_ref().is_err_and(|cause| !is_transient(cause.code)) {
-                (self.failure, self.found) = (next.err(), Found::default());
+                self.failure = next.err();
                 break;
             }
             let Some(document) = next? else { break };
-            rest.push(place.to_be_bytes().to_vec(), &document)?;
-            while rest.spill()? {
-                pacer.pause_if_due().await;
+            if !rest.is_spilled() {
+                held.resize(held.bytes() + document.len() + size_of::<Document>())?;
+            }
+            // A slice would keep its whole page.
+            rest.push(Document::copy_from_slice(&document))?;
+            if held.bytes() > spill_at {
+                rest.spill(&share);
+                held.resize(rest.memory_bytes())?;
+                spill_at = spill_at.saturating_mul(2);
             }
         }
-        self.aggregation = Some(Box::new(Aggregation::Finished(rest.into())));
+        (self.ready, self.aggregation, self.found, self.kept) = (rest, None, Found::default(), None);
         Ok(())
     }
 
