@@ -4,6 +4,7 @@ A family gives a data set, and a function that makes a command for it.
 """
 
 import datetime
+import json
 import math
 from random import choice, randint, sample, uniform
 
@@ -277,13 +278,13 @@ def time_series():
 
 
 def sensors():
-    """A time series whose `metaField` holds documents, with their fields in any order."""
+    """A time series whose `metaField` holds documents. Filters give their fields in any order, and measurements as MongoDB would store them."""
 
     def sensor():
         fields = {"site": randint(0, 1), "bay": choice([0, [dict(sample([("x", 1), ("y", 2)], 2))]])}
         return dict(sample([*fields.items()], 2))
 
-    main = [{"t": datetime.datetime(2026, 3, 1, 0, id), "m": sensor(), "_id": id} for id in range(20)]
+    main = [{"t": datetime.datetime(2026, 3, 1, 0, id), "m": json.loads(json.dumps(sensor(), sort_keys=True)), "_id": id} for id in range(20)]
     options = {"timeseries": {"timeField": "t", "metaField": "m"}}
     data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": {"t": 1}}], "options": options}
 
