@@ -16,6 +16,7 @@ pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
+const UNKNOWN_FIELD: i32 = 40415;
 pub(crate) const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -240,7 +241,20 @@ impl Definition {
 
     /// For one that has been listed. A rename whose reply was lost fails when it is repeated, and is then told by its id.
     pub(crate) fn rename(&self, client: &mut Client, to: &Self, replaces: bool) -> Result<()> {
-        let command = doc! {"renameCollection": self.namespace(), "to": to.namespace(), "dropTarget": replaces};
+        self.rename_with(client, to, doc! {"dropTarget": replaces})
+    }
+
+    /// As `rename`, but it replaces only what has been closed. A router of 0.3.0 cannot see to that.
+    pub(crate) fn rename_over_closed(&self, client: &mut Client, to: &Self) -> Result<()> {
+        match self.rename_with(client, to, doc! {"dropTarget": true, "onlyIfClosed": true}) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.rename(client, to, true),
+            outcome => outcome,
+        }
+    }
+
+    fn rename_with(&self, client: &mut Client, to: &Self, options: Document) -> Result<()> {
+        let mut command = doc! {"renameCollection": self.namespace(), "to": to.namespace()};
+        command.extend(options);
         change(client, ADMIN, command).or_else(|error| match to.look_up(client)? {
             Some(found) if found.uuid == self.uuid && self.uuid.is_some() => Ok(()),
             _ => Err(error),

@@ -1,11 +1,13 @@
-# A restore erases a closed name that was made again
+# A restore without `--drop` erased a closed name that was made again
 
-*2027-01-09 · backups · open*
+*2027-01-09 · backups · fixed*
 
-**Found by** an independent check, 2027-01-09. A job drops a closed name and writes there, and the running restore renames over it, without `--drop`.
+**Found by** the independent check of the fixes to restores, 2027-01-09.
 
-**Cause.** The rename does not require its target to be closed still.
+**How it showed.** An application dropped a placeholder and wrote there. The restore renamed its own collection over that, and exited 0.
 
-**No fix has been tried.**
+**Cause.** It counted on finding its placeholder, and renamed with `dropTarget`.
 
-**Test.** [The script](../../../tests/bugs/restore_without_drop_erases_a_closed_name_that_was_made_again.py).
+**Fix.** The rename replaces only a collection that is still closed, which the router checks in the same step. Looking first would have left a race. A router of 0.3.0 cannot check.
+
+**Test.** The script, which `make test` runs.

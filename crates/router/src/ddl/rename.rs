@@ -38,6 +38,22 @@ impl Operation {
         })
         .await
     }
+
+    /// For a restore that is to replace nothing but its own placeholder, which someone may have dropped.
+    pub async fn rename_over_closed(&mut self, from: &str, to: &str) -> Result<()> {
+        let to = to.to_owned();
+        self.change(from, async move |worker, from| {
+            let check = |_: &_, target: Option<&CollectionEntry>| match target {
+                Some(target) if !target.is_restoring() => Err(Cause::new(
+                    Code::NamespaceExists,
+                    format!("{to} has been made again meanwhile; --drop replaces it"),
+                )),
+                _ => Ok(()),
+            };
+            worker.rename_if(from, &to, check).await
+        })
+        .await
+    }
 }
 
 impl Ddl {

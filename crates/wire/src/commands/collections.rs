@@ -62,8 +62,13 @@ pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Opera
     let (from, to) = (writable(call.subject()?)?, writable(call.arguments.required("to")?)?);
     let drop_target = call.arguments.flag("dropTarget")?;
     call.arguments.ignore::<bool>(&["stayTemp"])?;
+    // Our own, for a restore.
+    let only_if_closed = call.arguments.flag("onlyIfClosed")?;
     call.finish_arguments()?;
-    operation.rename_collection(from, to, drop_target).await
+    match drop_target && only_if_closed {
+        true => operation.rename_over_closed(from, to).await,
+        false => operation.rename_collection(from, to, drop_target).await,
+    }
 }
 
 /// `collMod`.

@@ -118,7 +118,10 @@ impl<'a> Publishing<'a> {
         for (part, real) in &left {
             let staged = Definition { database: part.database.clone(), name: part.name.clone(), ..real.clone() };
             (staged.start_expiry(self.client))
-                .and_then(|()| part.rename(self.client, real, replaces || closes))
+                .and_then(|()| match closes && !replaces {
+                    true => part.rename_over_closed(self.client, real),
+                    false => part.rename(self.client, real, replaces),
+                })
                 .with_context(|| cannot_place(real))?;
         }
         let earlier = self.loaded.marker();
