@@ -53,6 +53,8 @@ pub struct Presentation {
     pub is_expanded: bool,
     /// It also shows the field that orders a capped collection, a retryable write's ID, and all of a modified definition.
     pub is_for_backup: bool,
+    /// The tag of its user's sessions. Only those are shown by their drivers' IDs, which another user could go on to use.
+    pub reader_tag: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -203,7 +205,8 @@ impl Event {
             event
         };
         // A backup knows sessions as they are stored.
-        let given_session = self.given_session.filter(|_| !presentation.is_for_backup);
+        let is_readers = self.transaction.is_some_and(|id| Some(id.session.tag()) == presentation.reader_tag);
+        let given_session = self.given_session.filter(|_| is_readers && !presentation.is_for_backup);
         let transaction =
             self.transaction.map(|id| TransactionId { session: given_session.unwrap_or(id.session), ..id });
         match &self.body {

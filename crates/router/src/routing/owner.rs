@@ -31,7 +31,7 @@ impl Owner {
     }
 
     /// Tells users apart.
-    pub(crate) fn number(&self) -> u64 {
+    pub fn number(&self) -> u64 {
         self.tag
     }
 }

@@ -35,6 +35,7 @@ pub(super) async fn watch(
         before_change: take_full_document(&mut options, "fullDocumentBeforeChange")?,
         is_expanded: options.flag("showExpandedEvents")?,
         is_for_backup,
+        reader_tag: call.connection.owner().map(|owner| owner.number()),
     };
     let name = watched_name(call, namespace, options.flag("allChangesForCluster")?)?;
     let watched = Watched { name, has_internal: is_for_backup };
