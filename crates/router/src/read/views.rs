@@ -50,10 +50,12 @@ impl Operation {
 
     /// With a limit that nothing reaches, if its reader's filters must be kept from what it drops: none is moved past one.
     pub(super) fn stages_of_view(&self, view: &Resolved) -> Vec<Document> {
-        if self.sees_beneath(view) {
+        let own = || view.stages.iter().map(|it| trusted(it));
+        let joined = waybill_document::namespaces(database_of(&view.source), own());
+        let sees_joined = self.may_read.as_ref().is_none_or(|may_read| joined.iter().all(|(it, _)| may_read(it)));
+        if self.sees_beneath(view) && sees_joined {
             return view.stages.to_vec();
         }
-        let own = || view.stages.iter().map(|it| trusted(it));
         let barriers = [lets_filters_past(own()).then(|| rawdoc! { "$limit": i64::MAX }), forgetting_places(own())];
         view.stages.iter().cloned().chain(barriers.into_iter().flatten().map(shared)).collect()
     }
