@@ -286,7 +286,8 @@ impl Layout {
 
     /// Says whether they change anything while a process runs. It refuses those that would part new processes from the running ones.
     pub(crate) fn change_settings(&mut self, given: &[Setting]) -> anyhow::Result<bool> {
-        let (before, had_secrets) = (self.settings.clone(), self.secrets().is_some());
+        let certificates = |it: &Self| (it.secrets().and_then(|dir| std::path::absolute(dir.0).ok()), it.is_on("tls"));
+        let (before, certificates_before) = (self.settings.clone(), certificates(self));
         for (key, mut value) in Setting::over_environment(given)? {
             // Later commands may be run from any directory.
             if let ("secrets_dir", Some(path)) = (key.as_str(), value.as_str()) {
@@ -297,8 +298,8 @@ impl Layout {
         Settings::from_table(self.settings.clone())?;
         let is_running = || self.processes().iter().any(|process| super::launch::pid(self, process).is_some());
         ensure!(
-            self.secrets().is_some() == had_secrets || !is_running(),
-            "processes with certificates cannot speak to those without, so stop the cluster first: `waybill cluster down`"
+            certificates(self) == certificates_before || !is_running(),
+            "the running processes would have other certificates than the new ones, so stop the cluster first: `waybill cluster down`"
         );
         Ok(self.settings != before && is_running())
     }

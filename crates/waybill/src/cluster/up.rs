@@ -96,11 +96,10 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let is_new = !Layout::exists(&args.dir);
     let _claim = is_new.then(|| claim_port(args.port.unwrap_or(DEFAULT_PORT))).transpose()?;
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
-    let (had_auth, had_tls) = (layout.is_on("auth"), layout.is_on("tls"));
+    let had_auth = layout.is_on("auth");
     layout.zones |= args.zones;
     if layout.change_settings(&args.settings)? {
-        let is_alike = (layout.is_on("auth"), layout.is_on("tls")) == (had_auth, had_tls);
-        ensure!(is_alike, "to change `auth` or `tls`, stop the cluster first: `waybill cluster down`");
+        ensure!(layout.is_on("auth") == had_auth, "to change `auth`, stop the cluster first: `waybill cluster down`");
         eprintln!("Processes that are running keep their old settings until `waybill cluster restart`.");
     }
     if layout.is_on("auth") && !had_auth {
