@@ -46,6 +46,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A file with semicolons was split at its decimal commas](backups/bug-import_splits_a_semicolon_file_at_its_decimal_commas.md) | 2027-01-09 | fixed |
 | [A good export kept the mark of a failed one](backups/bug-good_export_keeps_the_mark_of_a_failed_one.md) | 2027-01-09 | fixed |
 | [A killed cut-over never resumed, and the next said that it was done](backups/bug-killed_cut_over_never_resumes_and_says_done.md) | 2027-01-09 | fixed |
+| [A late `$out` emptied a time series after the import was run again](backups/bug-late_overwrite_empties_a_time_series_after_the_import_is_run_again.md) | 2027-01-09 | fixed |
 | [A lost group left half of a transaction that was called committed](backups/bug-lost_group_leaves_half_of_a_transaction_called_committed.md) | 2027-01-09 | fixed |
 | [A lost group's restore doubled a caseless `_id`](backups/bug-lost_group_restore_doubles_a_caseless_id.md) | 2027-01-09 | fixed |
 | [A lost group's restore doubled an unsharded caseless `_id`](backups/bug-lost_group_restore_doubles_an_unsharded_caseless_id.md) | 2027-01-09 | fixed |
@@ -61,14 +62,18 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A migration never resumed after unique keys were renumbered](backups/bug-migration_never_resumes_after_unique_keys_are_renumbered.md) | 2027-01-09 | fixed |
 | [A migration never resumed after views were redefined](backups/bug-migration_never_resumes_after_views_are_redefined.md) | 2027-01-09 | fixed |
 | [A migration refused a time series whose index was renamed](backups/bug-migration_refuses_a_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
+| [A migration silently left out a collection that was named like a `$out`'s](backups/bug-migration_silently_leaves_out_a_collection_named_like_an_outs.md) | 2027-01-09 | fixed |
 | [A migration through a router that poses as a replica set carried no keys or zones](backups/bug-migration_through_a_replica_set_router_drops_keys_and_zones.md) | 2027-01-09 | fixed |
 | [A migration to MongoDB never resumed after an index was renamed](backups/bug-migration_to_mongodb_never_resumes_after_an_index_is_renamed.md) | 2027-01-09 | fixed |
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
 | [A part of a restore waited for ever](backups/bug-part_of_a_restore_waits_for_ever_once_the_first_has_finished.md) | 2027-01-09 | fixed |
 | [A paused part made a finished restore unfinished](backups/bug-paused_part_unfinishes_a_finished_restore.md) | 2027-01-09 | fixed |
+| [A repair in a restored cluster calls half of a transaction committed](backups/bug-lost_group_restore_in_a_restored_cluster_calls_half_committed.md) | 2027-01-09 | open |
 | [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
+| [A restore discarded a zone that was set while it made its parts](backups/bug-restore_discards_a_zone_that_was_set_while_it_made_its_parts.md) | 2027-01-09 | fixed |
 | [A restore discarded zones that were set while it loaded](backups/bug-restore_discards_zones_that_were_set_while_it_loaded.md) | 2027-01-09 | fixed |
 | [A restore killed as it tidied up erased later writes](backups/bug-restore_killed_as_it_tidies_up_erases_later_writes.md) | 2027-01-09 | fixed |
+| [A restore showed a redefined view empty](backups/bug-restore_drop_shows_a_redefined_view_empty.md) | 2027-01-09 | fixed |
 | [A restore that had been given up was carried on](backups/bug-restore_that_was_given_up_later_restores_only_some_collections.md) | 2027-01-09 | fixed |
 | [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
 | [A restore to a second took users from after it](backups/bug-restore_to_a_second_takes_users_from_after_it.md) | 2027-01-09 | fixed |
@@ -76,6 +81,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A restore to a time left out a collection for its name](backups/bug-restore_to_a_time_leaves_out_a_collection_for_its_name.md) | 2027-01-09 | fixed |
 | [A restore to a time took a placeholder for the collection](backups/bug-restore_to_a_time_takes_a_placeholder_for_the_collection.md) | 2027-01-09 | fixed |
 | [A restore whose parts were dropped did nothing](backups/bug-restore_whose_parts_were_dropped_says_restored_and_does_nothing.md) | 2027-01-09 | fixed |
+| [A restore without `--drop` erased a closed name that was made again](backups/bug-restore_without_drop_erases_a_closed_name_that_was_made_again.md) | 2027-01-09 | fixed |
 | [A restore's late command made later commits unknown](backups/bug-late_command_of_a_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A resumed restore erased writes to the collections that it had restored](backups/bug-resumed_restore_erases_writes_to_restored_collections.md) | 2027-01-09 | fixed |
 | [A resumed restore left a renamed collection without expiry](backups/bug-resumed_restore_leaves_a_renamed_collection_without_expiry.md) | 2027-01-09 | fixed |
@@ -84,6 +90,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A stopped migration's late delete erased documents after the cut-over](backups/bug-stopped_migrations_late_delete_erases_documents_after_the_cut_over.md) | 2027-01-09 | fixed |
 | [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
+| [A whole restore into a new cluster left its commits unknown](backups/bug-whole_restore_into_a_new_cluster_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
 | [An archive restored wrong values for a repeated name](backups/bug-archive_restores_wrong_values_for_a_repeated_name.md) | 2027-01-09 | fixed |
 | [An export that failed in a new directory replaced collections](backups/bug-failed_export_in_a_new_directory_replaces_collections.md) | 2027-01-09 | fixed |
@@ -96,6 +103,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import read a point between thousands as a decimal one](backups/bug-import_reads_a_thousands_point_as_a_decimal_one.md) | 2027-01-09 | fixed |
 | [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
 | [An import refused the twins of its own export](backups/bug-import_refuses_the_twins_of_its_own_export.md) | 2027-01-09 | fixed |
+| [An import refused twins in a collection that was emptied for it](backups/bug-import_refuses_twins_in_a_collection_that_was_emptied_for_it.md) | 2027-01-09 | fixed |
 | [An import replaced a collection without its unique index](backups/bug-import_drop_replaces_a_collection_without_its_unique_index.md) | 2027-01-09 | fixed |
 | [An import replaced a name that a restore had closed](backups/bug-import_drop_replaces_a_name_that_a_restore_has_closed.md) | 2027-01-09 | fixed |
 | [An import replaced a time series with its raw buckets](backups/bug-import_replaces_a_time_series_with_its_raw_buckets.md) | 2027-01-09 | fixed |
@@ -109,6 +117,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
 | [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
 | [One update stopped the archive for good](backups/bug-one_update_stops_the_archive_for_good.md) | 2027-01-09 | fixed |
+| [Restoring a copy can make a whole commit unknown for good](backups/bug-restore_of_a_copy_makes_a_whole_commit_unknown_for_good.md) | 2027-01-09 | open |
 | [The archiver looked for each object only once](backups/bug-archiver_never_looks_again_for_what_its_store_has_lost.md) | 2027-01-09 | fixed |
 | [The archiver reported health after its store was emptied](backups/bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md) | 2027-01-09 | fixed |
 | [The archiver reported health beside an unfinished restore](backups/bug-archiver_reports_health_beside_an_unfinished_restore.md) | 2027-01-09 | fixed |
@@ -117,6 +126,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [With a slow store, the archiver never looked for its base again](backups/bug-archiver_with_a_slow_store_never_looks_again_for_its_base.md) | 2027-01-09 | fixed |
 | [`import --drop` never replaced a time series whose index was renamed](backups/bug-import_drop_never_replaces_mongodbs_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
 | [`import --drop` showed every view empty meanwhile](backups/bug-import_drop_shows_every_view_empty_meanwhile.md) | 2027-01-09 | fixed |
+| [`migrate` cannot carry a `prepareUnique` index with duplicates to MongoDB](backups/bug-migration_to_mongodb_never_ends_beside_a_prepared_unique_index.md) | 2027-01-09 | open |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 
 ## Catalog
@@ -148,6 +158,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dropDatabase` kept a write and removed a later one](catalog/bug-drop_database_keeps_an_earlier_write.md) | 2027-01-05 | fixed |
 | [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
 | [A `$merge` on a unique key waited for the catalog's election](catalog/bug-merge_on_a_unique_key_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A large validator that a transaction made stopped every router](catalog/bug-large_validator_made_in_a_transaction_stops_every_router.md) | 2027-01-09 | fixed |
 | [A router called an uncapped collection capped for good](catalog/bug-router_calls_an_uncapped_collection_capped_for_good.md) | 2027-01-09 | fixed |
 | [A router refused the natural order of a new capped collection](catalog/bug-router_refuses_the_natural_order_of_a_new_capped_collection.md) | 2027-01-09 | fixed |
 | [Inserts into a transaction's new collection waited for the catalog](catalog/bug-collection_made_in_a_transaction_waits_for_the_catalog.md) | 2027-01-09 | fixed |
@@ -197,11 +208,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A transaction's nearest places changed with their index](indexes/bug-transactions_nearest_places_change_with_their_index.md) | 2027-01-09 | fixed |
 | [A transaction's text search changed with its index](indexes/bug-transactions_text_search_changes_with_its_index.md) | 2027-01-09 | fixed |
 | [An index dropped during its conversion went on expiring](indexes/bug-index_dropped_during_its_conversion_goes_on_expiring.md) | 2027-01-09 | fixed |
+| [An index misses shapes that are millimetres apart across a cell's edge](indexes/bug-index_misses_lines_that_touch_across_a_cells_edge.md) | 2027-01-09 | open |
 | [An interrupted conversion kept the old lifetime](indexes/bug-interrupted_conversion_keeps_the_old_lifetime.md) | 2027-01-09 | fixed |
 | [An old primary hid a document from a snapshot after a conversion](indexes/bug-old_primary_hides_a_document_from_a_snapshot_after_a_conversion.md) | 2027-01-09 | fixed |
 | [An old router hid a converted index, and dropped its lifetime](indexes/bug-old_router_hides_a_converted_index_and_drops_its_lifetime.md) | 2027-01-09 | fixed |
 | [An open transaction passed `prepareUnique`](indexes/bug-open_transaction_passes_prepare_unique.md) | 2027-01-09 | fixed |
 | [An unused index put a capped collection out of order](indexes/bug-unused_index_puts_a_capped_collection_out_of_order.md) | 2027-01-09 | fixed |
+| [Dropping a `2d` index kills the cursors of another geospatial index](indexes/bug-dropping_a_2d_index_kills_cursors_of_another_index.md) | 2027-01-09 | open |
 | [Making an index unique undid a longer lifetime](indexes/bug-unique_conversion_undoes_a_longer_lifetime.md) | 2027-01-09 | fixed |
 | [`collMod` killed open cursors](indexes/bug-coll_mod_kills_open_cursors.md) | 2027-01-09 | fixed |
 | [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
@@ -244,16 +257,23 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
 | [A request that never ended took a second worker](limits/bug-resent_request_takes_a_second_worker.md) | 2027-01-08 | fixed |
 | [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
+| [A backup of 0.3.0 was refused for a megabyte of collated text](limits/bug-last_releases_backup_is_refused_for_a_megabyte_of_collated_text.md) | 2027-01-09 | fixed |
 | [A batch of sorting pushes deposed a primary](limits/bug-batch_of_sorting_pushes_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A capped collection refused a document of 16 MiB](limits/bug-capped_collection_refuses_a_document_of_16_mib.md) | 2027-01-09 | fixed |
 | [A collated `$in` failed on one large document](limits/bug-collated_in_fails_on_one_large_document.md) | 2027-01-09 | fixed |
+| [A collated filter over combining marks deposed a primary](limits/bug-collated_filter_over_combining_marks_deposes_a_primary.md) | 2027-01-09 | fixed |
+| [A filtered stream with a very short wait never passes a large transaction when memory is short](limits/bug-filtered_stream_never_passes_a_long_transaction_when_memory_is_short.md) | 2027-01-09 | open |
+| [A filtered stream with lookups froze its router](limits/bug-filtered_stream_with_lookups_freezes_a_router.md) | 2027-01-09 | fixed |
 | [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | fixed |
 | [A large transaction deposed its primary](limits/bug-large_transaction_deposes_its_primary.md) | 2027-01-09 | fixed |
 | [A large update with images deposed a primary of five](limits/bug-large_update_with_images_deposes_a_primary_of_five.md) | 2027-01-09 | fixed |
 | [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
 | [An insert that timed out left a capped collection past its cap](limits/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | fixed |
+| [An undone upgrade left a capped document that stopped backups](limits/bug-undone_upgrade_leaves_a_capped_document_that_stops_backups.md) | 2027-01-09 | fixed |
+| [An undone upgrade left a polygon that 0.3.0 could not read](limits/bug-undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups.md) | 2027-01-09 | fixed |
 | [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | open |
+| [Batches that waited for one lock stopped a group's other writes](limits/bug-batches_waiting_for_one_lock_stop_a_groups_other_writes.md) | 2027-01-09 | fixed |
 | [Checking one command's rights froze a router](limits/bug-checking_rights_freezes_a_router.md) | 2027-01-09 | fixed |
 | [Granting roles escaped a database's room for users](limits/bug-granting_roles_escapes_a_databases_room_for_users.md) | 2027-01-09 | fixed |
 | [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
@@ -261,12 +281,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One large event filled a router's memory](limits/bug-one_large_event_fills_a_routers_memory.md) | 2027-01-09 | fixed |
 | [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
 | [Open transactions' reads filled a router](limits/bug-open_transactions_reads_fill_a_router.md) | 2027-01-09 | fixed |
-| [Some shapes that 0.3.0 indexed are refused](limits/bug-shapes_that_the_last_release_indexed_are_refused.md) | 2027-01-09 | open |
+| [Some shapes that 0.3.0 indexed are refused](limits/bug-shapes_that_the_last_release_indexed_are_refused.md) | 2027-01-09 | fixed |
 | [Streams that caught up together stopped a group](limits/bug-streams_that_catch_up_together_stop_the_group.md) | 2027-01-09 | fixed |
 | [Streams were ended for memory that they shared](limits/bug-streams_die_for_memory_that_they_share.md) | 2027-01-09 | fixed |
 | [Tailable cursors escaped the limit on memory](limits/bug-tailable_cursors_escape_the_limit_on_memory.md) | 2027-01-09 | fixed |
 | [The users of a large role kept an idle router stalled](limits/bug-users_of_a_large_role_keep_a_router_stalled.md) | 2027-01-09 | fixed |
+| [Transactions' cursors filled a router once they wrote](limits/bug-transactions_cursors_fill_a_router_once_they_write.md) | 2027-01-09 | fixed |
 | [Writes that waited for a lock filled a primary](limits/bug-writes_that_wait_for_a_lock_fill_a_primary.md) | 2027-01-09 | fixed |
+| [Writes that waited for one lock left other deadlocks unbroken](limits/bug-writes_waiting_for_one_lock_leave_other_deadlocks_unbroken.md) | 2027-01-09 | fixed |
 | [`rolesInfo` froze a router and filled its memory](limits/bug-roles_info_freezes_a_router_and_fills_its_memory.md) | 2027-01-09 | fixed |
 
 ## Lost groups
@@ -308,10 +330,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
+| [A repair from an archive in two steps left commits unknown](lost-groups/bug-lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.md) | 2027-01-09 | fixed |
 | [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | fixed |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
 | [A retry ran again though its router had reported it](lost-groups/bug-retry_runs_again_though_its_router_has_reported_it.md) | 2027-01-09 | fixed |
 | [A retry that only a dead router knew of runs again](lost-groups/bug-retry_known_only_to_a_dead_router_runs_again.md) | 2027-01-09 | open |
+| [A router that was cut off called a new transaction unknown](lost-groups/bug-cut_off_router_calls_a_new_transaction_unknown_after_a_loss.md) | 2027-01-09 | fixed |
 | [A second restore of a lost group passed over a new doubt](lost-groups/bug-lost_group_restore_run_again_skips_a_doubt_in_silence.md) | 2027-01-09 | fixed |
 | [A slow router calls a restored commit transient](lost-groups/bug-restored_commit_is_called_transient_by_a_slow_router.md) | 2027-01-09 | fixed |
 | [A snapshot from before a loss missed a new collection](lost-groups/bug-snapshot_from_before_a_loss_misses_a_new_collection.md) | 2027-01-09 | fixed |
@@ -319,6 +343,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A token from a lost history skipped writes after a vouching](lost-groups/bug-token_from_lost_history_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
 | [A transaction that was lost whole stayed committed on its router](lost-groups/bug-lost_group_restore_leaves_an_erased_transaction_committed.md) | 2027-01-09 | fixed |
+| [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | open |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
 | [A vouched group waited for another, if a sharding was unfinished](lost-groups/bug-vouched_group_serves_nothing_while_another_group_is_down.md) | 2027-01-09 | fixed |
 | [A vouching doubled a range that had moved](lost-groups/bug-vouching_doubles_a_range_that_had_moved.md) | 2027-01-09 | fixed |
@@ -331,12 +356,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
 | [An election of the catalog just after a loss stalls healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | open |
 | [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
+| [Nothing named the way out of endless unknown outcomes](lost-groups/bug-routers_death_long_after_a_loss_hangs_a_new_transaction.md) | 2027-01-09 | fixed |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Sharding an emptied collection said that writes were given up](lost-groups/bug-sharding_an_emptied_collection_says_writes_were_given_up.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
 | [The repair of one collection called half of a transaction committed](lost-groups/bug-lost_group_restore_of_one_collection_calls_half_committed.md) | 2027-01-09 | fixed |
+| [The restore of a copy called a lost transaction committed](lost-groups/bug-restore_of_a_copy_calls_a_lost_transaction_committed.md) | 2027-01-09 | fixed |
 | [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
@@ -353,9 +380,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A reader cut a router off from a group](operations/bug-reader_cuts_a_router_off_from_a_group.md) | 2027-01-05 | fixed |
 | [A stalled change gave a lost group's successor a stale definition](operations/bug-stalled_change_misleads_a_successor.md) | 2027-01-05 | fixed |
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
+| [A cluster never started after a shrink by `--uri`](operations/bug-cluster_never_starts_after_a_shrink_by_uri.md) | 2027-01-09 | fixed |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
+| [A failed turning on of logins stranded restarted members](operations/bug-failed_turning_on_of_logins_strands_restarted_members.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
+| [A mistyped `secrets_dir` stayed saved, and stranded a member](operations/bug-mistyped_secrets_dir_stays_saved_and_strands_a_member.md) | 2027-01-09 | fixed |
+| [A reload accepted a certificate that was no member's](operations/bug-reload_accepts_a_certificate_that_is_no_members.md) | 2027-01-09 | fixed |
+| [A restart from another directory left a member stopped](operations/bug-restart_from_another_directory_leaves_a_member_stopped.md) | 2027-01-09 | fixed |
+| [A restart stopped the only router that served](operations/bug-restart_stops_the_only_router_that_serves.md) | 2027-01-09 | fixed |
+| [A restart that turned on `tls` left the launcher deaf](operations/bug-restart_that_turns_on_tls_leaves_the_launcher_deaf.md) | 2027-01-09 | fixed |
 | [Statistics left out a capped collection's limits](operations/bug-statistics_leave_out_a_capped_collections_limits.md) | 2027-01-09 | fixed |
+| [`cluster up` ignored settings while the cluster ran](operations/bug-cluster_up_ignores_settings_while_the_cluster_runs.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -403,6 +438,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A `distanceField` within an array was lost](queries/bug-distance_field_within_an_array_differs.md) | 2027-01-09 | fixed |
 | [A `distanceMultiplier` of zero lost the order](queries/bug-zero_distance_multiplier_loses_the_order.md) | 2027-01-09 | fixed |
 | [A `modify` event left out what was turned off](queries/bug-modify_event_leaves_out_what_changed.md) | 2027-01-09 | fixed |
+| [A collated `distinct` was refused well under its limit](queries/bug-collated_distinct_is_refused_well_under_its_limit.md) | 2027-01-09 | fixed |
 | [A cut-off router held a stream for its whole wait](queries/bug-cut_off_router_holds_a_stream_for_its_whole_wait.md) | 2027-01-09 | fixed |
 | [A database's stream missed the documents that were renamed into it](queries/bug-database_stream_misses_documents_renamed_into_it.md) | 2027-01-09 | fixed |
 | [A document that the search excluded had a score](queries/bug-text_score_is_given_to_a_document_that_the_search_excludes.md) | 2027-01-09 | fixed |
@@ -411,6 +447,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A filtered stream that was behind could not be resumed in time](queries/bug-filtered_stream_that_is_behind_never_resumes.md) | 2027-01-09 | fixed |
 | [A join could not read a view's scores](queries/bug-join_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
 | [A join refused its variable where a constant is due](queries/bug-join_refuses_its_variable_where_a_constant_is_due.md) | 2027-01-09 | fixed |
+| [A join takes a malformed stage that uses its variable, until a document comes](queries/bug-join_takes_a_malformed_stage_that_uses_its_variable.md) | 2027-01-09 | open |
 | [A line that ended on another did not intersect it](queries/bug-lines_that_touch_do_not_intersect.md) | 2027-01-09 | fixed |
 | [A measurement without a date passed when validation was bypassed](queries/bug-measurement_without_a_date_passes_with_validation_bypassed.md) | 2027-01-09 | fixed |
 | [A place filter matched any pair in a subdocument](queries/bug-place_filter_matches_any_pair_in_a_subdocument.md) | 2027-01-09 | fixed |
@@ -419,12 +456,21 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
 | [A stream that resumed inside a split event repeated it](queries/bug-stream_resumed_inside_a_split_event_repeats_it.md) | 2027-01-09 | fixed |
 | [A tailable cursor that was opened empty skipped documents](queries/bug-tailable_cursor_opened_empty_skips_documents_silently.md) | 2027-01-09 | fixed |
-| [A time series split a sensor by the order of its fields](queries/bug-time_series_splits_a_sensor_by_the_order_of_its_fields.md) | 2027-01-09 | fixed |
+| [A tailable cursor waited for the catalog during an upgrade](queries/bug-tailable_cursor_waits_for_the_catalog_during_an_upgrade.md) | 2027-01-09 | fixed |
+| [A tailable cursor was called overtaken after an upgrade](queries/bug-tailable_cursor_is_called_overtaken_after_an_upgrade.md) | 2027-01-09 | fixed |
+| [A text search misses a word before a byte order mark](queries/bug-text_search_misses_a_word_before_a_byte_order_mark.md) | 2027-01-09 | open |
+| [A time series splits a sensor by the order of its fields](queries/bug-time_series_splits_a_sensor_by_the_order_of_its_fields.md) | 2027-01-09 | open |
 | [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
+| [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | open |
 | [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
+| [A write failed with the error of an unread cursor](queries/bug-write_fails_with_the_error_of_an_unread_cursor.md) | 2027-01-09 | fixed |
 | [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
 | [An excluded event's missing image ended a stream](queries/bug-required_image_of_an_excluded_event_ends_a_stream.md) | 2027-01-09 | fixed |
+| [An ordinary filter failed on a long list of decimals](queries/bug-ordinary_filter_fails_on_a_long_list_of_decimals.md) | 2027-01-09 | fixed |
+| [An upgrade swapped the coordinates in a `metaField`](queries/bug-upgrade_swaps_the_coordinates_in_a_meta_field.md) | 2027-01-09 | fixed |
 | [An upsert into a capped collection missed every match](queries/bug-upsert_into_a_capped_collection_misses_every_match.md) | 2027-01-09 | fixed |
+| [An upsert of a capped collection's oldest match never ends](queries/bug-upsert_of_a_capped_collections_oldest_match_never_ends.md) | 2027-01-09 | open |
+| [An upsert of a measurement passed a unique index](queries/bug-upsert_of_a_measurement_passes_a_unique_index.md) | 2027-01-09 | fixed |
 | [An upserting `updateMany` never ended under a collation](queries/bug-update_many_with_upsert_never_ends_under_a_collation.md) | 2027-01-09 | fixed |
 | [Dropping an emptied database ended no stream](queries/bug-drop_of_an_emptied_database_invalidates_no_stream.md) | 2027-01-09 | fixed |
 | [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
@@ -444,6 +490,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`findAndModify` projected without the default collation](queries/bug-find_and_modify_projects_without_the_default_collation.md) | 2027-01-09 | fixed |
 | [`showSystemEvents` was called a misspelling](queries/bug-stream_of_system_events_is_called_a_mistake.md) | 2027-01-09 | fixed |
 | [`updateLookup` gave a twin](queries/bug-update_lookup_gives_another_document.md) | 2027-01-09 | fixed |
+| [`updateLookup` missed a document that got its shard key later](queries/bug-update_lookup_misses_a_document_that_got_its_shard_key_later.md) | 2027-01-09 | fixed |
 
 ## Replication
 
@@ -464,6 +511,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Write skew got past a common counter when a collection was replaced](replication/bug-write_skew_when_a_collection_is_replaced.md) | 2027-01-05 | fixed |
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
+| [A group that was formed again with a replacement cannot be vouched for after two more lost disks](replication/bug-group_formed_again_with_a_replacement_cannot_lose_two_disks.md) | 2027-01-09 | open |
 | [A history that was given up passes for having caught up](replication/bug-given_up_history_passes_for_caught_up.md) | 2027-01-09 | fixed |
 | [A lost group with a replaced member could not be formed again](replication/bug-lost_group_with_a_replaced_member_cannot_be_formed_again.md) | 2027-01-09 | fixed |
 | [A new router followed the replaced machines of a group that was once vouched for](replication/bug-new_router_follows_replaced_machines_of_a_group_once_vouched_for.md) | 2027-01-09 | fixed |
@@ -475,8 +523,11 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
 | [A sound disk was wiped after a brief start and a missed change](replication/bug-sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.md) | 2027-01-09 | fixed |
+| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | open |
+| [After three lost disks, a replacement is told to add the flag that it has](replication/bug-replacement_is_told_to_add_the_flag_that_it_has.md) | 2027-01-09 | open |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
 | [An old machine turned out its successor during an election](replication/bug-old_machine_turns_out_its_successor_during_an_election.md) | 2027-01-09 | fixed |
+| [Going back to 0.3.0 strands a replacement that formed its group again](replication/bug-going_back_strands_a_replacement_that_formed_its_group_again.md) | 2027-01-09 | open |
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
 
@@ -539,7 +590,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dbAdmin` was shown documents](security/bug-db_admin_is_shown_documents.md) | 2027-01-05 | fixed |
 | [A repeated field hid `$out` from the audit log](security/bug-out_with_a_repeated_pipeline_leaves_no_audit_record.md) | 2027-01-09 | fixed |
 | [A stranger wrote into `$queryStats`](security/bug-stranger_writes_into_query_stats.md) | 2027-01-09 | fixed |
+| [A stream's reader took away another user's status](security/bug-streams_reader_takes_away_another_users_status.md) | 2027-01-09 | fixed |
 | [An operator's `killCursors` was not recorded](security/bug-operators_kill_of_a_cursor_leaves_no_audit_record.md) | 2027-01-09 | fixed |
+| [An upgrade sent a time series out of its zone](security/bug-upgrade_sends_a_time_series_out_of_its_zone.md) | 2027-01-09 | fixed |
 | [Changes through `config` were not recorded](security/bug-balancer_changed_through_config_leaves_no_audit_record.md) | 2027-01-09 | fixed |
 | [Commands that timed out erased the audit log](security/bug-refused_indexes_with_a_time_limit_erase_the_audit_log.md) | 2027-01-09 | fixed |
 | [Making an index unique showed keys to `dbAdmin`](security/bug-making_an_index_unique_shows_documents_to_db_admin.md) | 2027-01-09 | fixed |
@@ -551,6 +604,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [The limit on work showed what a view hides](security/bug-limit_on_work_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` counted matches among what a view hides](security/bug-explain_counts_matches_among_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`explain` with `min` and `max` showed a hidden field](security/bug-explain_with_min_and_max_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
+| [`geoNearPoint` showed the place that a view hid](security/bug-geo_near_point_shows_the_place_that_a_view_hides.md) | 2027-01-09 | fixed |
+| [`geoNearPoint` showed the place that a view's union hid](security/bug-geo_near_point_shows_the_place_that_a_views_union_hides.md) | 2027-01-09 | fixed |
 | [`migrate --drop` took a collection out of its zones](security/bug-migration_with_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
@@ -606,12 +661,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
 | [A collated time series could not be sharded by its own fields](sharding/bug-collated_time_series_cannot_be_sharded.md) | 2027-01-09 | fixed |
+| [A collated upsert held up every upsert of its shard key](sharding/bug-collated_upsert_holds_up_every_upsert_of_its_shard_key.md) | 2027-01-09 | fixed |
 | [A drain of many collections took quadratic time](sharding/bug-drain_of_many_collections_takes_quadratic_time.md) | 2027-01-09 | fixed |
 | [A drain rested for a day after one kill](sharding/bug-drain_rests_a_day_after_one_kill.md) | 2027-01-09 | fixed |
 | [A move changed which collated twin was read](sharding/bug-move_changes_which_collated_twin_is_read.md) | 2027-01-09 | fixed |
 | [A move changed which twin `$first` met](sharding/bug-move_changes_which_twin_a_group_stage_meets_first.md) | 2027-01-09 | fixed |
 | [A move's copy refused a free collated `_id`](sharding/bug-moves_copy_refuses_a_free_collated_id.md) | 2027-01-09 | fixed |
 | [A new primary's pins held every range](sharding/bug-inherited-pins-hold-every-range.md) | 2027-01-09 | fixed |
+| [A new range can race the removal of its zone's last group](sharding/bug-zone_range_races_the_removal_of_its_last_group.md) | 2027-01-09 | open |
 | [A new shard key made two of one collated `_id`](sharding/bug-new_shard_key_makes_two_of_one_collated_id.md) | 2027-01-09 | fixed |
 | [A new shard key waited for a whole move](sharding/bug-new_shard_key_waits_for_a_whole_move.md) | 2027-01-09 | fixed |
 | [A refused sharding left its unique index](sharding/bug-refused_sharding_leaves_its_unique_index.md) | 2027-01-09 | fixed |
@@ -688,6 +745,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
 | [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |
+| [A retried write to config applies twice](transactions/bug-retried_write_to_config_applies_twice.md) | 2027-01-09 | open |
+| [A router that started beside a full catalog committed nothing](transactions/bug-router_started_beside_a_full_catalog_commits_nothing.md) | 2027-01-09 | fixed |
+| [A status did not use a full catalog's reserve](transactions/bug-status_does_not_use_a_full_catalogs_reserve.md) | 2027-01-09 | fixed |
 | [A transaction committed duplicates despite its own unique index](transactions/bug-transaction_commits_duplicates_despite_its_own_unique_index.md) | 2027-01-09 | fixed |
 | [A transaction that begins with a status is run again for two minutes](transactions/bug-transaction_that_begins_with_a_status_reruns_for_two_minutes.md) | 2027-01-09 | fixed |
 | [A transaction's cursor gave a document again](transactions/bug-transactions_cursor_gives_a_document_again.md) | 2027-01-09 | fixed |

@@ -41,6 +41,7 @@ The problem, the options that were tried, and why one was chosen.
 | Page | Date | Status |
 |---|---|---|
 | [One budget a turn, and no waiting for drafts](one-budget-a-turn.md) | 2027-01-08 | current |
+| [An allowance for prices that have risen](risen-prices.md) | 2027-01-09 | current |
 
 ## Lost groups
 

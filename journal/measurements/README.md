@@ -57,3 +57,4 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 |---|---|---|
 | [Hot documents that were slow to clear after a replacement](slow-to-clear-after-a-replacement.md) | 2027-01-08 | record |
 | [What the first fixes since 0.3.0 cost](cost-of-the-first-fixes-since-0-3-0.md) | 2027-01-09 | record |
+| [What the fixes to answers and large requests cost](cost-of-the-fixes-to-answers-and-large-requests.md) | 2027-01-09 | record |

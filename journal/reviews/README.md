@@ -8,6 +8,7 @@ Checks and hunts, and the tools that they used.
 
 | Page | Date | Status |
 |---|---|---|
+| [A check of the fixes to statuses after a loss, restores, tools and vouching](check-of-the-fixes-to-statuses-and-tools.md) | 2027-01-09 | record |
 | [An independent check of backups, archives, import, migration and upgrades](tools-and-upgrades-after-their-fixes.md) | 2027-01-09 | record |
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
@@ -41,7 +42,10 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the move to MongoDB 8](check-of-mongodb-8-answers.md) | 2027-01-08 | record |
 | [Independent check of reads beside zones, folds and moves, and of samples](reads-beside-zones-and-folds.md) | 2027-01-08 | record |
 | [Independent check of reads on backups, split scans, wildcard sorts and streams' pages](reads-and-streams.md) | 2027-01-08 | record |
+| [An independent check of the fixes to queries, places and rights](check-of-the-fixes-to-queries-places-and-roles.md) | 2027-01-09 | record |
+| [An independent check of the fixes to writes, capped collections and change streams](check-of-the-fixes-to-writes-and-streams.md) | 2027-01-09 | record |
 | [Checking drivers' answers against MongoDB, under faults and through an upgrade](drivers-answers-under-faults.md) | 2027-01-09 | record |
+| [Features in pairs](features-in-pairs.md) | 2027-01-09 | record |
 
 ## Replication
 
@@ -49,6 +53,7 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
 | [Check of the model of five](check-of-the-model-of-five.md) | 2027-01-08 | record |
+| [A check of the fixes to long turns, parked requests, disks and zones](check-of-the-fixes-to-long-turns.md) | 2027-01-09 | record |
 | [A check of the rules for outdated memberships](check-of-the-fixes-to-replaced-machines.md) | 2027-01-09 | record |
 
 ## Security

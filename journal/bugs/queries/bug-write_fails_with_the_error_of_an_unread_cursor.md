@@ -6,7 +6,7 @@
 
 **How it showed.** A transaction's update got "can't $divide by zero" from a document that its cursor had not reached.
 
-**Cause.** [A write now reads open cursors to their end](bug-transactions_cursor_gives_a_document_again.md), and passed their errors on.
+**Cause.** [A write now reads open cursors to their end](../transactions/bug-transactions_cursor_gives_a_document_again.md), and passed their errors on.
 
 **Fix.** Unless it is transient, the error is kept for the `getMore` that reaches it.
 
