@@ -51,7 +51,10 @@ pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
     }
     match first_unlike_letter(a, b) {
         Some(place) => work::charge(2 * BYTE_WORK * (place + 1)),
-        None => [outlasting(a, b), outlasting(b, a)].into_iter().for_each(charge_reading),
+        None => [outlasting(a, b), outlasting(b, a)].into_iter().for_each(|text| {
+            charge_reading(text);
+            charge_contractions(text);
+        }),
     }
     with_collator(|collator| collator.compare_utf8(a, b))
 }
@@ -87,6 +90,9 @@ fn may_contract() -> bool {
 pub(crate) fn append_key(text: &[u8], out: &mut Vec<u8>) {
     work::charge(work::ENTRY_WORK);
     charge_reading(text);
+    if may_contract() {
+        work::repriced(0, || charge_contractions(text));
+    }
     let Ok(()) = with_collator(|collator| collator.write_sort_key_utf8_to(text, out));
     out.push(0);
 }
@@ -103,8 +109,11 @@ fn charge_reading(text: &[u8]) {
         }
     }
     work::charge(work);
+}
+
+fn charge_contractions(text: &[u8]) {
     if may_contract() {
-        work::repriced(0, || work::charge((CONTRACTION_WORK - BYTE_WORK) * text.len()));
+        work::charge((CONTRACTION_WORK - BYTE_WORK) * text.len());
     }
 }
 
