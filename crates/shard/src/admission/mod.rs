@@ -74,10 +74,10 @@ pub(crate) struct StoreLag {
 }
 
 impl Pressure {
-    /// Once much is parked, a request may take only a sixteenth of what is left. So large ones never shut out smaller ones.
-    fn has_room_for(&self, request: &Request, bytes_max: usize) -> bool {
+    /// Once much is parked, a request may take only one of so many `parts` of what is left. So large ones never shut out smaller ones.
+    fn has_room_for(&self, request: &Request, bytes_max: usize, parts: usize) -> bool {
         self.parked_bytes < PARKED_BYTES_MAX / 2
-            || encoded_size(request) <= SMALL_REQUEST_BYTES.max(bytes_max.saturating_sub(self.parked_bytes) / 16)
+            || encoded_size(request) <= SMALL_REQUEST_BYTES.max(bytes_max.saturating_sub(self.parked_bytes) / parts)
     }
 }
 
@@ -90,7 +90,7 @@ impl Admission {
     pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
         let Demand { is_new, is_write, writes_alone_to } = Demand::of(request)?;
         let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
-        let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX);
+        let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX, 2);
         if pressure.requests >= REQUESTS_MAX || lacks_room || is_write && pressure.overlay_bytes >= bytes_max {
             return Some(Failure::Overloaded);
         }
@@ -101,7 +101,7 @@ impl Admission {
 
     /// If not, the request waits in its router, which sends it again.
     pub(crate) fn admits_wait_for_lock(&self, request: &Request, pressure: Pressure) -> bool {
-        Demand::of(request).is_none() || pressure.has_room_for(request, PARKED_FOR_LOCKS_BYTES_MAX)
+        Demand::of(request).is_none() || pressure.has_room_for(request, PARKED_FOR_LOCKS_BYTES_MAX, 16)
     }
 
     /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their
