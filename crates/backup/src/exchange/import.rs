@@ -94,7 +94,12 @@ impl ImportArgs {
 
         let mode =
             InsertMode { ordered: self.stop_on_error, validated: !self.bypass_document_validation, restores: false };
-        let loader = Loader { mode, progress: Progress::new(bytes_in(&jobs).unwrap_or(0), None), problems: &problems };
+        let loader = Loader {
+            mode,
+            has_dumped_keys: self.shard_key.is_none(),
+            progress: Progress::new(bytes_in(&jobs).unwrap_or(0), None),
+            problems: &problems,
+        };
         let loaded = loader.progress.show_during("Importing", || match archive {
             Some(archive) => load_archive(&mut client, &loader, &jobs, archive),
             None => self.load_files(&deployment, &loader, &jobs),

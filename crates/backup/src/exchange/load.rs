@@ -17,6 +17,8 @@ const CHANGED: &str = "something else has changed it during the import";
 /// What all of an import's loads share.
 pub(super) struct Loader<'a> {
     pub(super) mode: InsertMode,
+    /// Any shard key is the one that the dumped collection had.
+    pub(super) has_dumped_keys: bool,
     pub(super) progress: Progress,
     pub(super) problems: &'a Problems,
 }
@@ -87,8 +89,9 @@ impl Loader<'_> {
         if !is_new {
             shard_existing(client, definition)?;
         }
-        let may_have_twins =
-            definition.shard_key.is_some() && (is_new || target.count(client).is_ok_and(|count| count == 0));
+        let may_have_twins = self.has_dumped_keys
+            && definition.shard_key.is_some()
+            && (is_new || target.count(client).is_ok_and(|count| count == 0));
         Ok(Some(Load {
             loader: self,
             namespace,
@@ -228,7 +231,7 @@ impl Load<'_> {
 /// Gives a collection the documents of another, and its own indexes.
 pub(super) fn copy(client: &mut Client, from: &Definition, to: &Definition) -> Result<()> {
     let (mode, problems) = (InsertMode { ordered: true, validated: true, restores: false }, Problems::default());
-    let loader = Loader { mode, progress: Progress::new(0, None), problems: &problems };
+    let loader = Loader { mode, has_dumped_keys: false, progress: Progress::new(0, None), problems: &problems };
     let mut load = loader.begin(client, to, None, from.name.as_ref())?.context(CHANGED)?;
     let mut cursor = client.open(&from.database, &rawdoc! {"find": from.name.as_str()})?;
     while let Some(batch) = cursor.next(client, &rawdoc! {})? {
