@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -96,6 +98,7 @@ impl Loaded {
     fn read(secrets: &SecretsDir) -> anyhow::Result<Self> {
         let callers = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider());
         let (members, own) = (callers.clone().build()?, read_certificates(&secrets.member())?);
+        let answerers = WebPkiServerVerifier::builder_with_provider(roots(secrets)?, provider()).build()?;
         let mut expiry_unix_s = i64::MAX;
         for path in [secrets.authority(), secrets.member(), secrets.public()] {
             for certificate in read_certificates(&path)? {
@@ -107,7 +110,7 @@ impl Loaded {
         Ok(Self {
             mismatch: members
                 .verify_client_cert(&own[0], &own[1..], UnixTime::now())
-                .and(check_names_a_member(&own[0]))
+                .and(answerers.verify_server_cert(&own[0], &own[1..], &member_name(), &[], UnixTime::now()))
                 .err(),
             calling: client_config(secrets, &secrets.member())?,
             answering: server(&secrets.member(), members)?,
@@ -170,12 +173,9 @@ impl Session {
     }
 
     fn check_member(&self) -> Option<()> {
-        check_names_a_member(self.connection.peer_certificates()?.first()?).ok()
+        let certificate = ParsedCertificate::try_from(self.connection.peer_certificates()?.first()?).ok()?;
+        rustls::client::verify_server_name(&certificate, &member_name()).ok()
     }
-}
-
-fn check_names_a_member(certificate: &CertificateDer) -> Result<(), rustls::Error> {
-    rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &member_name())
 }
 
 /// Trusts the cluster's authority, and shows the certificate in `identity`.
