@@ -322,8 +322,9 @@ impl Distinct {
         let mut encoded = Vec::new();
         self.collation.encode(value, &mut encoded)?;
         if !self.by_key.contains_key(&encoded) {
-            // An array of one is a byte shorter than an item whose place has seven digits.
-            self.bytes += RawArrayBuf::from_iter([value]).as_bytes().len() + 1;
+            let further_digits = self.by_key.len().checked_ilog10().unwrap_or(0) as usize;
+            let as_first = RawArrayBuf::from_iter([value]).as_bytes().len() - RawArrayBuf::new().as_bytes().len();
+            self.bytes += as_first + further_digits;
             self.key_bytes += encoded.len();
             self.by_key.insert(encoded, value.into());
         }
