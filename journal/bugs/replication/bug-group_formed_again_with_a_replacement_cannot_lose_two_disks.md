@@ -11,3 +11,4 @@
 **Fix.** None has been tried yet.
 
 **Test.** [The script](../../../tests/bugs/group_formed_again_with_a_replacement_cannot_lose_two_disks.py), as an expected failure.
+Beside other scripts it once could not tell, since its nodes did not catch up in 30 s. That was not traced, so only the drill runs it.
