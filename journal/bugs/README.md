@@ -112,6 +112,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import through a link replaced another database](backups/bug-import_through_a_link_replaces_another_database.md) | 2027-01-09 | fixed |
 | [An import through a router that poses as a replica set unsharded a collection](backups/bug-import_through_a_replica_set_router_unshards_a_collection.md) | 2027-01-09 | fixed |
 | [An import took a collection out of its zones](backups/bug-import_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
+| [An import with `--shard-key` stored a file's repeated `_id`s](backups/bug-import_with_a_shard_key_stores_a_files_repeated_ids.md) | 2027-01-09 | fixed |
 | [An interrupted restore could not carry on after one deletion](backups/bug-interrupted_restore_cannot_carry_on_after_one_deletion.md) | 2027-01-09 | fixed |
 | [Long CSV numbers and codes were rounded](backups/bug-import_rounds_long_csv_numbers_and_codes.md) | 2027-01-09 | fixed |
 | [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
@@ -257,11 +258,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
 | [A request that never ended took a second worker](limits/bug-resent_request_takes_a_second_worker.md) | 2027-01-08 | fixed |
 | [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
+| [A `distinct` that fitted a reply was refused](limits/bug-distinct_that_fits_a_reply_is_refused.md) | 2027-01-09 | fixed |
 | [A backup of 0.3.0 was refused for a megabyte of collated text](limits/bug-last_releases_backup_is_refused_for_a_megabyte_of_collated_text.md) | 2027-01-09 | fixed |
 | [A batch of sorting pushes deposed a primary](limits/bug-batch_of_sorting_pushes_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A capped collection refused a document of 16 MiB](limits/bug-capped_collection_refuses_a_document_of_16_mib.md) | 2027-01-09 | fixed |
 | [A collated `$in` failed on one large document](limits/bug-collated_in_fails_on_one_large_document.md) | 2027-01-09 | fixed |
 | [A collated filter over combining marks deposed a primary](limits/bug-collated_filter_over_combining_marks_deposes_a_primary.md) | 2027-01-09 | fixed |
+| [A dozen collated finds stopped a group's writes](limits/bug-dozen_collated_finds_stop_a_groups_writes.md) | 2027-01-09 | fixed |
 | [A filtered stream with a very short wait never passes a large transaction when memory is short](limits/bug-filtered_stream_never_passes_a_long_transaction_when_memory_is_short.md) | 2027-01-09 | open |
 | [A filtered stream with lookups froze its router](limits/bug-filtered_stream_with_lookups_freezes_a_router.md) | 2027-01-09 | fixed |
 | [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | fixed |
@@ -289,6 +292,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Transactions' cursors filled a router once they wrote](limits/bug-transactions_cursors_fill_a_router_once_they_write.md) | 2027-01-09 | fixed |
 | [Writes that waited for a lock filled a primary](limits/bug-writes_that_wait_for_a_lock_fill_a_primary.md) | 2027-01-09 | fixed |
 | [Writes that waited for one lock left other deadlocks unbroken](limits/bug-writes_waiting_for_one_lock_leave_other_deadlocks_unbroken.md) | 2027-01-09 | fixed |
+| [Writes that waited for one lock shut out large documents](limits/bug-writes_waiting_for_one_lock_shut_out_large_documents.md) | 2027-01-09 | fixed |
 | [`rolesInfo` froze a router and filled its memory](limits/bug-roles_info_freezes_a_router_and_fills_its_memory.md) | 2027-01-09 | fixed |
 
 ## Lost groups
@@ -385,6 +389,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A failed turning on of logins stranded restarted members](operations/bug-failed_turning_on_of_logins_strands_restarted_members.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
 | [A mistyped `secrets_dir` stayed saved, and stranded a member](operations/bug-mistyped_secrets_dir_stays_saved_and_strands_a_member.md) | 2027-01-09 | fixed |
+| [A reload accepted a certificate that could not answer](operations/bug-reload_accepts_a_certificate_that_cannot_answer.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that was no member's](operations/bug-reload_accepts_a_certificate_that_is_no_members.md) | 2027-01-09 | fixed |
 | [A restart from another directory left a member stopped](operations/bug-restart_from_another_directory_leaves_a_member_stopped.md) | 2027-01-09 | fixed |
 | [A restart stopped the only router that served](operations/bug-restart_stops_the_only_router_that_serves.md) | 2027-01-09 | fixed |
@@ -590,6 +595,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dbAdmin` was shown documents](security/bug-db_admin_is_shown_documents.md) | 2027-01-05 | fixed |
 | [A repeated field hid `$out` from the audit log](security/bug-out_with_a_repeated_pipeline_leaves_no_audit_record.md) | 2027-01-09 | fixed |
 | [A stranger wrote into `$queryStats`](security/bug-stranger_writes_into_query_stats.md) | 2027-01-09 | fixed |
+| [A stream's reader had another user's session refused after a restore](security/bug-streams_reader_has_another_users_session_refused_after_a_restore.md) | 2027-01-09 | fixed |
 | [A stream's reader took away another user's status](security/bug-streams_reader_takes_away_another_users_status.md) | 2027-01-09 | fixed |
 | [An operator's `killCursors` was not recorded](security/bug-operators_kill_of_a_cursor_leaves_no_audit_record.md) | 2027-01-09 | fixed |
 | [An upgrade sent a time series out of its zone](security/bug-upgrade_sends_a_time_series_out_of_its_zone.md) | 2027-01-09 | fixed |
