@@ -392,6 +392,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A reload accepted a certificate that could not answer](operations/bug-reload_accepts_a_certificate_that_cannot_answer.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that was no member's](operations/bug-reload_accepts_a_certificate_that_is_no_members.md) | 2027-01-09 | fixed |
 | [A restart from another directory left a member stopped](operations/bug-restart_from_another_directory_leaves_a_member_stopped.md) | 2027-01-09 | fixed |
+| [A restart refused a cut-off router that served nobody](operations/bug-restart_refuses_a_cut_off_router_that_serves_nobody.md) | 2027-01-09 | fixed |
 | [A restart stopped the only router that served](operations/bug-restart_stops_the_only_router_that_serves.md) | 2027-01-09 | fixed |
 | [A restart that turned on `tls` left the launcher deaf](operations/bug-restart_that_turns_on_tls_leaves_the_launcher_deaf.md) | 2027-01-09 | fixed |
 | [Statistics left out a capped collection's limits](operations/bug-statistics_leave_out_a_capped_collections_limits.md) | 2027-01-09 | fixed |

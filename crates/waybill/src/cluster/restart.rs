@@ -87,7 +87,9 @@ fn wait_until_spare(layout: &Layout, process: &Process, interrupted: &AtomicBool
             others.map(|other| ProcessStatus::ask(layout, other)).partition(|it| it.is_healthy() && !it.is_cut_off());
         let (other, need) = match unwell.first().filter(|_| launch::pid(layout, process).is_some()) {
             Some(other) if process.group().is_some() => (other, "a majority needs it"),
-            Some(other) if well.is_empty() => (other, "clients need it"),
+            Some(other) if well.is_empty() && !ProcessStatus::ask(layout, process.clone()).is_cut_off() => {
+                (other, "clients need it")
+            }
             _ => return Ok(()),
         };
         let may_recover = other.pid.is_some() && began.elapsed() < STALL_MAX && !interrupted.load(Ordering::Relaxed);
