@@ -226,6 +226,7 @@ def test_each_kind_survives_a_move_a_failover_a_backup_and_an_export(tmp_path):
             check()
         # An import brings twins back into a collection that it makes.
         waybill("export", "--uri", cluster.uri, "--out", tmp_path / "twins")
+        depots.delete_many({})
         waybill("import", "--uri", cluster.uri, "--from", tmp_path / "twins", "--drop")
         check()
         for save, load, twins in [("backup", "restore", (7, 57)), ("export", "import", (7,))]:

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, doc};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Rule};
 
 use crate::client::{ADMIN, DATABASE, Reply, frame};
@@ -206,9 +207,12 @@ impl Run {
         Ok(())
     }
 
+    fn ask_status(&mut self, router: usize, session: &Document, number: i64) -> Result<Reply, Violation> {
+        self.call(router, ADMIN, doc! {"transactionStatus": 1, "sessionId": session, "transactionNumber": number})
+    }
+
     fn is_called_aborted(&mut self, router: usize, session: &Document, number: i64) -> Result<bool, Violation> {
-        let question = doc! {"transactionStatus": 1, "sessionId": session, "transactionNumber": number};
-        let reply = self.call(router, ADMIN, question)?;
+        let reply = self.ask_status(router, session, number)?;
         Ok(reply.success().is_some_and(|body| body.get_str("status").is_ok_and(|it| it == "aborted")))
     }
 
@@ -223,8 +227,8 @@ impl Run {
         self.world.run_for(seconds(2))?;
         let job = self.commit(true, 0)?;
         self.world.run_for(seconds(1))?;
-        let is_aborted = self.is_called_aborted(0, &job.session, 2)?;
-        ensure!(!is_aborted, Promise::SettledStatus, "a number that may have committed is called aborted");
+        let is_unknown = self.ask_status(0, &job.session, 2)?.error() == Some(Code::OutcomeUnknown);
+        ensure!(is_unknown, Promise::SettledStatus, "a number that may have committed is not called unknown");
         Ok(())
     }
 
