@@ -32,6 +32,7 @@ Checks and hunts, and the tools that they used.
 
 | Page | Date | Status |
 |---|---|---|
+| [An independent check of the day's last fixes](check-of-the-fixes-to-prices-and-the-launcher.md) | 2027-01-09 | record |
 | [An independent check of the fixes to archives, resumed restores and lost groups](check-of-the-fixes-to-archives-and-restores.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
