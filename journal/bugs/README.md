@@ -267,7 +267,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A dozen collated finds stopped a group's writes](limits/bug-dozen_collated_finds_stop_a_groups_writes.md) | 2027-01-09 | fixed |
 | [A filtered stream with a very short wait never passes a large transaction when memory is short](limits/bug-filtered_stream_never_passes_a_long_transaction_when_memory_is_short.md) | 2027-01-09 | open |
 | [A filtered stream with lookups froze its router](limits/bug-filtered_stream_with_lookups_freezes_a_router.md) | 2027-01-09 | fixed |
-| [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | fixed |
+| [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | open |
 | [A large transaction deposed its primary](limits/bug-large_transaction_deposes_its_primary.md) | 2027-01-09 | fixed |
 | [A large update with images deposed a primary of five](limits/bug-large_update_with_images_deposes_a_primary_of_five.md) | 2027-01-09 | fixed |
 | [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |

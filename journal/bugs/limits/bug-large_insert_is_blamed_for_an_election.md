@@ -1,6 +1,6 @@
 # A large insert was blamed for an election
 
-*2027-01-09 · limits · fixed*
+*2027-01-09 · limits · open*
 
 **Found by** the independent check of overload, 2027-01-09.
 
@@ -13,3 +13,5 @@
 **Cost.** A new message, behind the gate `ACQUITTALS`. Until an upgrade is finalised, suspicion stands as before.
 
 **Test.** `test_a_request_that_its_primary_got_over_is_carried_through_a_later_election`.
+
+**Still open.** The script passed when the fix was made, but at a load of 20 to 40 it blamed five inserts of eight. Their work had probably not ended when the primary was killed, which was not traced.
