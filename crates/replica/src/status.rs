@@ -1,5 +1,7 @@
 //! What a replica reports about itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
@@ -55,8 +57,8 @@ pub enum State {
     Recovering,
 }
 
-/// In election timeouts. It outlasts an election, and a stall under load.
-const FALLEN_BEHIND_AFTER: f64 = 3.0;
+/// It outlasts a stall under load, and an election at the usual timeout.
+const FALLEN_BEHIND_AFTER: Duration = Duration::from_secs(3);
 
 /// Counts since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,8 +140,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         let stall = self.is_store_stalled().then_some("its store to finish a write");
         let disk = self.is_disk_full().then_some("space on its disk").or(stall).map(str::to_owned);
-        let is_adrift = state == State::Backup
-            && self.now - self.following.kept_up_at > self.election_timeouts(FALLEN_BEHIND_AFTER);
+        let is_adrift = state == State::Backup && self.now - self.following.kept_up_at > FALLEN_BEHIND_AFTER;
         let recovering = recovering.or_else(|| is_adrift.then(|| "a primary that it can keep up with".to_owned()));
         ReplicaStatus {
             state,

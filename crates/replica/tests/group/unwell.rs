@@ -236,6 +236,16 @@ fn a_backup_that_stops_keeping_up_says_so_until_it_does_again() {
     }
 }
 
+#[test]
+fn a_long_election_timeout_does_not_keep_a_lone_backup_ready() {
+    let mut group = Group::new(1, |config| config.election_timeout = std::time::Duration::from_secs(3));
+    let [primary, backup, other] = group.roles();
+    group.crash(primary);
+    group.crash(other);
+    group.run(3200);
+    assert!(group.status(backup).fallen_behind);
+}
+
 /// The backups begin to time each other only once the primary has been late for a while, and so miss most of a short spell.
 #[test]
 fn a_spell_of_lateness_that_all_share_moves_no_primary() {
