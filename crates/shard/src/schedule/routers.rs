@@ -98,7 +98,7 @@ impl Scheduler {
     pub(crate) fn report_doubts(&mut self, env: &mut Env, log: &mut Log, txns: &mut Transactions) {
         let alive = self.routers.alive();
         if alive.is_empty() {
-            return;
+            return txns.count_doubts(env);
         }
         let participant_lists = txns.take_doubts(env, &alive);
         for participant_lists in participant_lists.chunks(TRANSACTIONS_PER_MESSAGE) {

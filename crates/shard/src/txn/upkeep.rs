@@ -65,6 +65,12 @@ impl Transactions {
         participant_lists
     }
 
+    /// With no router to report them to, they stay due for the first that comes. But an operator must see them.
+    pub(crate) fn count_doubts(&mut self, env: &mut Env) {
+        let now = env.now().instant;
+        env.counters_mut().doubts += self.prepared.iter_mut().filter(|it| now >= it.doubt_at).count() as u64;
+    }
+
     /// Comes after the doubts have been taken.
     pub(crate) fn upkeep(&mut self, env: &Env) {
         let now = env.now().instant;
