@@ -51,6 +51,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds writes that may have been acknowledged, and were given up"}
 
+      - alert: WaybillIncrementSkipped
+        expr: waybill_increments_skipped_total > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} could not apply an increment that had committed"}
+
       - alert: WaybillBackupLagging
         expr: waybill_lag_entries > 10000 and waybill_primary == 1
         for: 5m

@@ -37,8 +37,10 @@ pub struct ShardCounters {
     pub transactions_committed: u64,
     /// Prepared transactions taken over from an earlier primary.
     pub inherited: u64,
-    /// Prepared transactions reported to a router as in doubt.
+    /// Times that a prepared transaction was due to be reported to a router as in doubt.
     pub doubts: u64,
+    /// Committed increments that no longer applied, which takes a bug.
+    pub increments_skipped: u64,
     /// Times that a request waited for a lock.
     pub lock_waits: u64,
     /// Transactions aborted so that another could have their locks.

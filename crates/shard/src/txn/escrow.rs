@@ -400,7 +400,7 @@ impl Transactions {
     /// stands, as if it had come later. The commit is decided, so to stop here would only stop every successor too.
     pub(super) fn redeem(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         log: &Log,
         data: &mut Data,
         store: &dyn Store,
@@ -415,6 +415,7 @@ impl Transactions {
         let before = data.latest(log.view(store), &key)?;
         let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
         if after.is_none() {
+            env.counters_mut().increments_skipped += 1;
             tracing::error!(
                 collection = key.collection().0,
                 ?attempt,

@@ -396,4 +396,5 @@ fn a_committed_increment_that_cannot_apply_stops_no_primary() {
     assert!(!primary.write(update(rawdoc! { "count": "none" }, rawdoc! { "$set": { "count": 5 } })).is_error());
     let now = primary.shard.cluster_time();
     assert_eq!(count_at(&mut primary, now), 5);
+    assert_eq!(primary.shard.status().counters.increments_skipped, 1);
 }
