@@ -135,6 +135,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is turning work away"}
 
+      # An election fails a few, for a moment. Work that keeps failing rests longer each time.
+      - alert: WaybillBackgroundWorkFailing
+        expr: increase(waybill_background_failures_total[30m]) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Background work on {{ $labels.instance }} keeps failing"}
+
       - alert: WaybillDescriptorsRunningOut
         expr: process_open_fds{job="waybill"} / process_max_fds > 0.8
         for: 5m

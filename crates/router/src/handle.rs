@@ -49,8 +49,10 @@ macro_rules! own_state {
                 if self.local().chores.begin(chore) {
                     let handle = Self::of(&self.under(None));
                     self.spawn(async move {
-                        let result = work(&handle).await;
-                        handle.local().chores.end(chore, result);
+                        if let Err(cause) = work(&handle).await {
+                            handle.note_background_failure(&format!("{chore:?}"), &cause);
+                        }
+                        handle.local().chores.end(chore);
                     });
                 }
             }

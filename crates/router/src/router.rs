@@ -51,6 +51,7 @@ impl Router {
 
     pub fn stats(&self) -> Stats {
         let mut stats = Stats::default();
+        self.0.runtime.report(&mut stats);
         self.0.routing.report(&mut stats);
         self.0.commit.report(&mut stats);
         self.0.transaction.report(&mut stats);

@@ -20,6 +20,8 @@ pub struct Stats {
     pub reruns_held: u64,
     /// Transactions that a primary reported in doubt, and this router settled.
     pub doubts_settled: u64,
+    /// Chores, reviews of global indexes, and the balancer's rounds and jobs.
+    pub background_failures: u64,
     /// Entries of global indexes.
     pub entries_posted: u64,
     /// Reads that a global index kept from asking every group, and those that tried one in vain.

@@ -110,7 +110,7 @@ impl Balancer {
         loop {
             let job_ended = balancer.jobs.borrow_mut().set_alarm();
             let round =
-                balancer.round().await.inspect_err(|cause| tracing::debug!(%cause, "a round of the balancer failed"));
+                balancer.round().await.inspect_err(|cause| worker.note_background_failure("BalancerRound", cause));
             let round = round.ok().flatten();
             let holdings = round.as_ref().map_or(0, |it| it.census.entries.len() + it.census.holdings.all().count());
             let (now, rest) = (worker.now().instant, (REST_MIN + REST_PER_HOLDING * holdings as u32).min(4 * period));
@@ -482,7 +482,9 @@ impl Rounds {
             return false;
         }
         self.worker.spawn(async move {
-            let outcome = job(&this).await.inspect_err(|cause| tracing::warn!(%cause, "the balancer will try again"));
+            let outcome = job(&this).await.inspect_err(|cause| {
+                this.worker.note_background_failure(&format!("Tend{subject:?}"), cause);
+            });
             let (mut jobs, now, period) = (this.jobs.borrow_mut(), this.worker.now().instant, this.period);
             let rest = match outcome.map_err(|cause| cause.code) {
                 Ok(()) => Duration::ZERO,

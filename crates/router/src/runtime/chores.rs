@@ -6,8 +6,6 @@ use std::hash::Hash;
 
 use rustc_hash::FxHashSet;
 
-use crate::error::Cause;
-
 /// Those of one handle's chores that one thread is at.
 pub(crate) struct Chores<C>(RefCell<FxHashSet<C>>);
 
@@ -23,10 +21,7 @@ impl<C: Eq + Hash + Debug> Chores<C> {
         self.0.borrow_mut().insert(chore)
     }
 
-    pub(crate) fn end(&self, chore: C, result: Result<(), Cause>) {
-        if let Err(cause) = result {
-            tracing::debug!(%cause, "background work failed");
-        }
+    pub(crate) fn end(&self, chore: C) {
         assert!(self.0.borrow_mut().remove(&chore), "{chore:?} has ended without having begun");
     }
 }

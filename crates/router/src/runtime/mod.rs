@@ -10,6 +10,7 @@ mod clock;
 mod detour;
 mod driver;
 mod executor;
+mod failures;
 mod group;
 mod harms;
 mod health;
@@ -85,6 +86,7 @@ pub(crate) struct Shared {
     send_order: SendOrder,
     workers: Counter,
     attempts: Counter,
+    failures: failures::Failures,
     seeds: Mutex<SmallRng>,
 }
 
@@ -118,6 +120,7 @@ impl Shared {
             send_order: SendOrder::default(),
             workers: Counter::default(),
             attempts: Counter::default(),
+            failures: failures::Failures::default(),
             seeds: Mutex::new(seeds),
         }
     }

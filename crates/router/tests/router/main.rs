@@ -2,6 +2,7 @@
 
 mod advances;
 mod anchors;
+mod background;
 mod batches;
 mod bounds;
 mod catalog;

@@ -80,6 +80,7 @@ impl Admin {
                 page.counter("snapshots_advanced", "Conflicts spared by moving a snapshot", stats.snapshots_advanced);
                 page.counter("reruns_held", "Reruns that waited for others to end", stats.reruns_held);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
+                page.counter("background_failures", "Times that work for no client failed", stats.background_failures);
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{Circumstances, CollectionEntry, Phase, Withdrawal};
-use waybill_document::trusted;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, request};
 
 use super::account::Account;
@@ -33,7 +33,7 @@ impl IndexManager {
         loop {
             let began = index_manager.worker.now().instant;
             if let Err(cause) = index_manager.round().await {
-                tracing::debug!(%cause, "a review of the global indexes failed");
+                index_manager.worker.note_background_failure("ReviewGlobalIndexes", &cause);
             }
             index_manager.rounds += 1;
             // A large catalog makes for long rounds, which must not take up the router.
@@ -50,7 +50,11 @@ impl IndexManager {
             self.accounts.clear();
             return Ok(());
         }
-        let (staying, groups_min) = (worker.active_groups().await?, worker.tuning().global_indexes_from_groups);
+        let staying = match worker.active_groups().await {
+            Err(none_yet) if none_yet.code == Code::ShardNotFound => return Ok(()),
+            found => found?,
+        };
+        let groups_min = worker.tuning().global_indexes_from_groups;
         let filter = if staying.len() >= groups_min {
             rawdoc! { "stage": "ready", "indexes.0": { "$exists": true }, "layout.ranges.1": { "$exists": true } }
         } else {
