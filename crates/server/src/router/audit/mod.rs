@@ -6,6 +6,7 @@
 mod attempts;
 mod files;
 mod ration;
+mod scribe;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -24,6 +25,7 @@ use waybill_wire::{AuditRecord, Category, Standing};
 use self::attempts::Attempts;
 use self::files::{Files, Room};
 use self::ration::{Ration, Source};
+use self::scribe::Scribe;
 use crate::Settings;
 use crate::log_file::LogFile;
 use crate::metrics::Page;
@@ -49,7 +51,7 @@ pub(super) struct AuditLog {
 }
 
 struct Stream {
-    files: Option<Files>,
+    files: Option<Scribe>,
     sequence: i64,
     attempts: Attempts,
 }
@@ -79,7 +81,7 @@ impl AuditLog {
             let files = settings.audit_dir.as_ref().map(|dir| {
                 let open =
                     |()| Files::open(dir.join(format!("{}.log", category.name())), settings.audit_file_mib << 20);
-                let opened = std::fs::create_dir_all(dir).and_then(open);
+                let opened = std::fs::create_dir_all(dir).and_then(open).and_then(Scribe::start);
                 opened.with_context(|| format!("cannot write the audit log in {}; see audit_dir", dir.display()))
             });
             let attempts = Attempts::new(settings.audit_file_mib << 20);
@@ -152,7 +154,7 @@ impl AuditLog {
     fn write(&self, category: Category, fields: Document) {
         let bytes = self.bytes_of(&fields);
         let mut stream = self.streams[category as usize].lock();
-        match stream.files.as_mut().map(|files| files.make_room(bytes)) {
+        match stream.files.as_mut().map(|scribe| scribe.run(move |files| files.make_room(bytes))) {
             Some(Ok(Room::NewFile)) => stream.attempts.begin_file(),
             Some(Ok(Room::OldestDeleted)) => {
                 stream.attempts.begin_file();
@@ -191,7 +193,8 @@ impl AuditLog {
 
     fn append(&self, stream: &mut Stream, category: Category, fields: Document) {
         let record = self.numbered(stream, category, fields);
-        match stream.files.as_mut().map(|files| files.append(&line(&record))) {
+        let text = line(&record);
+        match stream.files.as_mut().map(|scribe| scribe.run(move |files| files.append(&text))) {
             Some(Ok(())) => return,
             Some(Err(error)) => self.note_failure(&error),
             None => {}
@@ -210,7 +213,7 @@ impl AuditLog {
     /// No lock is held meanwhile, so that no command waits for the disk.
     fn sync(&self) {
         for stream in &self.streams {
-            let file = stream.lock().files.as_mut().and_then(Files::take_unsynced);
+            let file = stream.lock().files.as_mut().and_then(|scribe| scribe.run(|it| Ok(it.take_unsynced())).ok()?);
             if let Some(Err(error)) = file.map(|file| file.sync_data()) {
                 self.note_failure(&error);
             }
@@ -292,6 +295,33 @@ mod tests {
         assert!(lines.len() <= 201, "{}", lines.len());
         assert_eq!(lines.iter().map(|line| line["count"].as_u64().unwrap_or(1)).sum::<u64>(), 100_000);
         assert!(lines.iter().any(|line| line["client"] == "0.0.0.2" && line["event"] == "login"));
+    }
+
+    #[test]
+    fn a_disk_that_hangs_holds_no_command_and_is_used_again_when_it_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        let (log, path) = (Arc::new(open(dir.path())), dir.path().join("logins.log"));
+        log.sync();
+        std::fs::remove_file(&path).unwrap();
+        // Opening a pipe hangs until it has a reader.
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let ((done, is_done), writer) = (std::sync::mpsc::channel(), log.clone());
+        std::thread::spawn(move || {
+            (0..100).for_each(|_| writer.record(record(Category::Logins, 1, doc! {})));
+            done.send(())
+        });
+        is_done.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert!(log.write_failures.get() >= 100);
+
+        let _reader = std::fs::File::open(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        let is_written = (0..6000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            log.sync();
+            log.record(record(Category::Logins, 1, doc! {}));
+            !read(dir.path(), "logins").is_empty()
+        });
+        assert!(is_written && read(dir.path(), "logins")[0]["sequence"].as_u64() > Some(100));
     }
 
     #[test]
