@@ -32,7 +32,8 @@ groups:
       - alert: WaybillGroupHasNoSpare
         expr: |
           sum by (cluster, group) (
-            (1 - waybill_recovering) * on (instance) group_left (cluster, group) waybill_node_info
+            (1 - waybill_recovering unless waybill_fallen_behind == 1)
+              * on (instance) group_left (cluster, group) waybill_node_info
           ) < 1.5 + max by (cluster, group) (
             waybill_group_members * on (instance) group_left (cluster, group) waybill_node_info
           ) / 2

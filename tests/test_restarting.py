@@ -220,6 +220,32 @@ def test_no_process_is_stopped_if_this_build_could_not_take_a_nodes_place(own):
     assert [member["pid"] for member in members(own)] == pids
 
 
+def test_a_check_refuses_what_no_node_would_start_with(own, tmp_path):
+    node, pids = own.process("g0-a"), [process["pid"] for process in own.processes()]
+    check, missing = [*command_of(node)[1:], "--check"], tmp_path / "missing"
+    for setting in ("secrets_dir", "vmclock_device"):
+        assert str(missing) in refusal(*check, "--set", f"{setting}={missing}")
+    mistakes = [("--cluster", "other", "belongs to cluster"), ("--data-dir", missing, "no node has run"), ("--group", "g7", "does not hold")]
+    for flag, value, words in [*mistakes, ("--mark-dir", "/proc", "not on tmpfs")]:
+        place = check.index(flag) + 1
+        assert words in refusal(*check[:place], value, *check[place + 1 :])
+    assert "would not come back" in refusal("cluster", "restart", "--dir", own.directory, "--set", f"vmclock_device={missing}")
+    assert [process["pid"] for process in own.processes()] == pids
+    assert not missing.exists() and "vmclock" not in (own.directory / "cluster.toml").read_text()
+
+
+def test_starting_a_process_that_exits_at_once_fails_and_says_why(own):
+    node, router = own.process("g0-a"), own.process("router-1")
+    kill(own, node, router)
+    (unknown := Path(node["data_dir"], "store", "format.999")).touch()
+    assert "999" in refusal("cluster", "start", "--dir", own.directory, "g0-a").splitlines()[-1]
+    unknown.unlink()
+    own.run("start", "g0-a")
+    with socket.create_server(("127.0.0.1", router["port"])):
+        assert f"127.0.0.1:{router['port']}" in refusal("cluster", "start", "--dir", own.directory, "router-1").splitlines()[-1]
+    own.run("start", "router-1")
+
+
 def test_finalising_needs_every_member_and_this_builds_version(own):
     with own.router(0) as client:
         versions = client.admin.command("clusterVersion")

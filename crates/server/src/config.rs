@@ -150,8 +150,7 @@ impl NodeArgs {
     pub fn run(&self, commit: &'static str) -> anyhow::Result<()> {
         let (config, settings) = self.resolve()?;
         if self.check {
-            settings.check_exposure([config.listen, config.http], false)?;
-            return node::check_restart(&config.data_dir);
+            return node::check(&config, &settings);
         }
         node::run(NodeConfig { commit, ..config }, &settings)
     }

@@ -18,6 +18,7 @@ mod recent_log;
 mod router;
 mod secrets;
 mod settings;
+mod starter;
 
 pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
 pub use http::{CLUSTER_HEADER, CONSENT_HEADER};
@@ -28,3 +29,4 @@ pub use private::close_to_others;
 pub use router::RouterStatus;
 pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password};
 pub use settings::{LogFormat, Setting, Settings};
+pub use starter::{STARTER_VARIABLE, await_pid_file};

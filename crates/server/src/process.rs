@@ -18,10 +18,7 @@ use crate::{LogFormat, Settings};
 /// Call this once, before starting any thread.
 pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
     let log_format = settings.log_format;
-    let levels = match std::env::var("WAYBILL_LOG") {
-        Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("WAYBILL_LOG: {error}; try `debug`"))?,
-        Err(_) => Targets::new().with_default(LevelFilter::INFO),
-    };
+    let levels = log_levels()?;
     let file = LogFile::new(settings.log_file_mib << 20);
     // A full disk must not turn a log line into a panic.
     let lines = tracing_subscriber::fmt::layer().with_writer(move || file.writer()).log_internal_errors(false);
@@ -57,6 +54,13 @@ pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
         tracing::warn!(%error, limit = limit.current, "cannot raise the limit on open files");
     }
     Ok(())
+}
+
+pub(crate) fn log_levels() -> anyhow::Result<Targets> {
+    match std::env::var("WAYBILL_LOG") {
+        Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("WAYBILL_LOG: {error}; try `debug`")),
+        Err(_) => Ok(Targets::new().with_default(LevelFilter::INFO)),
+    }
 }
 
 /// Stages the bugs that evaluation could have.

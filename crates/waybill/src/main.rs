@@ -14,7 +14,7 @@ use clap::Parser;
 use rustix::fs::Mode;
 use waybill_protocol::NEWEST_FORMAT;
 
-use cluster::launch::await_pid_file;
+use waybill_server::await_pid_file;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{} (commit {}, format {NEWEST_FORMAT})", env!("CARGO_PKG_VERSION"), env!("WAYBILL_COMMIT"))

@@ -1,9 +1,9 @@
 //! A node's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and `POST /vouch`.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use waybill_node::{Progress, State};
 use waybill_protocol::Now;
@@ -79,12 +79,23 @@ impl NodeState {
     }
 }
 
+/// How far a node's start has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Opening,
+    /// The disk is too full for the store to open.
+    WaitingForSpace,
+    /// The core is there to be asked.
+    Open,
+}
+
 pub(super) struct Admin {
     cluster: String,
     mailbox: Mailbox<Mail>,
     links: LinkMetrics,
     vitals: Vitals,
-    opened: Arc<AtomicBool>,
+    stage: Arc<Mutex<Stage>>,
     /// Nothing guards the port but its being on loopback.
     trusts_loopback: bool,
 }
@@ -97,16 +108,16 @@ impl Admin {
         vitals: Vitals,
         trusts_loopback: bool,
     ) -> Self {
-        Self { cluster: cluster.into(), mailbox, links, vitals, opened: Arc::default(), trusts_loopback }
+        Self { cluster: cluster.into(), mailbox, links, vitals, stage: Arc::default(), trusts_loopback }
     }
 
-    /// To be set once the core is there to be asked.
-    pub(super) fn opened(&self) -> Arc<AtomicBool> {
-        self.opened.clone()
+    pub(super) fn stage(&self) -> Arc<Mutex<Stage>> {
+        self.stage.clone()
     }
 
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
-        let is_open = self.opened.load(Ordering::Relaxed);
+        let stage = *self.stage.lock();
+        let (is_open, disk_full) = (stage == Stage::Open, stage == Stage::WaitingForSpace);
         match (request.method, request.path) {
             (_, path) if !request.is_monitor && !PROBES.contains(&path) => Response::not_a_monitor(),
             (method, _) if method != "GET" && !request.is_operator => Response::not_an_operator(),
@@ -118,8 +129,21 @@ impl Admin {
                 Response::text("403 Forbidden", "A web page may not act on a node.")
             }
             ("GET", "/status") if !is_open => {
-                let waiting_for = Some("its disk: it is opening the store and reading the log".into());
-                Response::json(&NodeStatus { state: NodeState::Recovering, waiting_for, ..NodeStatus::default() })
+                let need = if disk_full {
+                    "space on its disk, to open the store"
+                } else {
+                    "its disk: it is opening the store and reading the log"
+                };
+                let (state, waiting_for) = (NodeState::Recovering, Some(need.into()));
+                Response::json(&NodeStatus { state, waiting_for, disk_full, ..NodeStatus::default() })
+            }
+            ("GET", "/metrics") if disk_full => {
+                let mut page = self.page();
+                write_health(
+                    &NodeStatus { state: NodeState::Recovering, disk_full, ..NodeStatus::default() },
+                    &mut page,
+                );
+                page.into_response()
             }
             // Reading a long log is no reason to be restarted.
             ("GET", "/health" | "/healthz") if !is_open => Response::text("200 OK", "starting"),
@@ -131,8 +155,7 @@ impl Admin {
                 self.visit(move |core, _| readiness(core, may_explain))
             }
             ("GET", "/metrics") => {
-                let mut page = Page::new(&self.links);
-                self.vitals.write(&mut page);
+                let page = self.page();
                 // The page is encoded here, and not on the core's thread.
                 self.ask(move |core, _| metrics(core, page)).map_or_else(busy, Page::into_response)
             }
@@ -151,6 +174,12 @@ impl Admin {
             }
             _ => Response::not_found(),
         }
+    }
+
+    fn page(&self) -> Page {
+        let mut page = Page::new(&self.links);
+        self.vitals.write(&mut page);
+        page
     }
 
     fn visit(&self, ask: impl FnOnce(&mut Core, Now) -> Response + Send + 'static) -> Response {
@@ -222,14 +251,11 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
 fn metrics(core: &Core, mut page: Page) -> Page {
     let status = core.status();
     let replica = &status.replica;
-    page.gauge("primary", "1 on a primary", (replica.state == State::Primary).into());
-    page.gauge("recovering", "1 until this member has caught up", (replica.state == State::Recovering).into());
     page.gauge("group_members", "How many members its group has", replica.members.len() as u64);
     page.gauge("term", "The latest term", replica.term.0);
     page.gauge("applied_index", "The last log entry in the store", replica.applied.0);
     page.gauge("lag_entries", "Entries not applied here, or that the slowest backup lacks", replica.lag_entries);
     page.gauge("log_bytes", "The size of the log", replica.log_bytes);
-    page.gauge("disk_full", "1 while writes are refused for lack of space", replica.disk_full.into());
     page.gauge("prepared_transactions", "Prepared, with no outcome here yet", status.prepared as u64);
     page.gauge("open_transactions", "Not yet prepared or committed", status.open as u64);
     page.gauge("relayed_links", "Routers' threads that reach it only through a peer", status.relayed_links as u64);
@@ -258,5 +284,18 @@ fn metrics(core: &Core, mut page: Page) -> Page {
         let help = format!("Since this member became primary: {}", name.replace('_', " "));
         page.counter(name, &help, count.as_u64().unwrap_or_default());
     }
+    write_health(&summary(status), &mut page);
     page
+}
+
+/// What `/status` says of a member's health, for alerts.
+fn write_health(status: &NodeStatus, page: &mut Page) {
+    page.gauge("primary", "1 on a primary", (status.state == NodeState::Primary).into());
+    page.gauge("recovering", "1 until this member has caught up", (status.state == NodeState::Recovering).into());
+    page.gauge(
+        "fallen_behind",
+        "1 on a backup that has since been cut off or left behind",
+        status.fallen_behind.into(),
+    );
+    page.gauge("disk_full", "1 while writes are refused for lack of space", status.disk_full.into());
 }

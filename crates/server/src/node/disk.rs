@@ -31,7 +31,10 @@ impl Disk {
         // Creating the log's directory also makes those above it durable.
         LogDirectory::open(data_dir.join("log")).with_context(|| format!("cannot create {}", data_dir.display()))?;
         let locked_data_dir = lock(File::open(data_dir)?, data_dir)?;
-        check_owner(data_dir, &config.cluster)?;
+        if !is_owned_by(data_dir, &config.cluster)? {
+            File::create(data_dir.join(format!("{OWNER_PREFIX}{}", config.cluster)))?;
+            locked_data_dir.sync_all()?;
+        }
         // The mode of the data directory itself is the operator's, and systemd sets it again at every start.
         for inner in ["log", "store"].map(|name| data_dir.join(name)) {
             if let Err(error) = close_to_others(&inner) {
@@ -45,15 +48,31 @@ impl Disk {
             File::options().append(true).create(true).open(&mark_file)
         };
         let mark = create().with_context(|| format!("cannot create {}; see --mark-dir", mark_file.display()))?;
-        // A mark that a power loss can turn back, or a backup can restore, would pass an old disk as current.
-        let is_in_memory = rustix::fs::fstatfs(&mark)?.f_type as u64 == TMPFS_MAGIC;
-        ensure!(is_in_memory, "{} is not on tmpfs; give --mark-dir a directory that is", mark_dir.display());
+        check_in_memory(&mark_file, mark_dir)?;
         let _locked_mark = lock(mark, &mark_file)?;
         Ok(Self { data_dir: data_dir.clone(), mark_file, locked_data_dir, _locked_mark })
     }
 
+    /// Whether `claim` and `open_mark` would find what the running node uses.
+    pub(super) fn check(config: &NodeConfig, settings: &Settings) -> anyhow::Result<()> {
+        let NodeConfig { data_dir, mark_dir, cluster, group, member, .. } = config;
+        let is_used = data_dir.is_dir() && is_owned_by(data_dir, cluster)?;
+        ensure!(is_used, "no node has run on {}; check --data-dir", data_dir.display());
+        let mark_file = mark_file(mark_dir, cluster, group.0, *member);
+        check_in_memory(mark_file.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")), mark_dir)?;
+        let is_running = File::open(data_dir)?.try_lock_shared().is_err();
+        let is_held = File::open(&mark_file).is_ok_and(|mark| mark.try_lock_shared().is_err());
+        ensure!(
+            is_held || !is_running,
+            "the node on {} does not hold {}; check --group, --member and --mark-dir",
+            data_dir.display(),
+            mark_file.display()
+        );
+        open_vmclock(settings).map(drop)
+    }
+
     /// Waits while the disk is too full to open it.
-    pub(super) fn open_store(&self, settings: &Settings) -> anyhow::Result<RocksStore> {
+    pub(super) fn open_store(&self, settings: &Settings, on_full: impl Fn()) -> anyhow::Result<RocksStore> {
         let block_cache_bytes = settings.quarter_cache_bytes();
         // Members apply the same rows, so with buffers of one size all three would flush and compact at one moment.
         let percent = 75 + (process::random() % 26) as usize;
@@ -65,6 +84,7 @@ impl Disk {
                 Err(StoreError::Full) => tracing::error!("waiting for free space in {}", path.display()),
                 opened => return opened.with_context(|| format!("cannot open {}", path.display())),
             }
+            on_full();
             std::thread::sleep(Duration::from_secs(1));
         }
     }
@@ -102,6 +122,13 @@ impl Disk {
     }
 }
 
+/// A mark that a power loss can turn back, or a backup can restore, would pass an old disk as current.
+fn check_in_memory(path: &Path, mark_dir: &Path) -> anyhow::Result<()> {
+    let is_in_memory = rustix::fs::statfs(path)?.f_type as u64 == TMPFS_MAGIC;
+    ensure!(is_in_memory, "{} is not on tmpfs; give --mark-dir a directory that is", mark_dir.display());
+    Ok(())
+}
+
 /// A device that the operator has named must work. Most machines lack the usual one.
 fn open_vmclock(settings: &Settings) -> anyhow::Result<Option<VmClock>> {
     let path = settings.vmclock_device.as_deref().unwrap_or(Path::new(VMCLOCK_DEVICE));
@@ -129,14 +156,13 @@ fn lock(file: File, path: &Path) -> anyhow::Result<File> {
 }
 
 /// The log knows its group and member, but every cluster has a g0. The cluster is the name of an empty file, which
-/// has no contents to be torn or to rot.
-fn check_owner(data_dir: &Path, cluster: &str) -> anyhow::Result<()> {
+/// has no contents to be torn or to rot. False if it has none yet, and an error if it has another.
+fn is_owned_by(data_dir: &Path, cluster: &str) -> anyhow::Result<bool> {
     for entry in fs::read_dir(data_dir)? {
         if let Some(owner) = entry?.file_name().to_string_lossy().strip_prefix(OWNER_PREFIX) {
             ensure!(owner == cluster, "{} belongs to cluster {owner:?}, not {cluster:?}", data_dir.display());
-            return Ok(());
+            return Ok(true);
         }
     }
-    File::create(data_dir.join(format!("{OWNER_PREFIX}{cluster}")))?;
-    Ok(File::open(data_dir)?.sync_all()?)
+    Ok(false)
 }

@@ -3,6 +3,7 @@
 //! a `link_thread`.
 
 mod admin;
+mod check;
 mod disk;
 mod event_loop;
 mod format;
@@ -31,16 +32,16 @@ use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, TmpfsMark};
 
 pub use admin::{NodeState, NodeStatus};
+pub(crate) use check::check;
 pub use format::check_restart;
 
 use crate::config::NodeConfig;
-use crate::control::Control;
 use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
 use crate::net::{Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
-use crate::{Settings, http};
-use admin::Admin;
+use crate::{Settings, http, starter};
+use admin::{Admin, Stage};
 use disk::Disk;
 use event_loop::EventLoop;
 use format::RequiredFormat;
@@ -71,8 +72,7 @@ enum Mail {
 
 pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings)?;
-    settings.check_exposure([config.listen, config.http], false)?;
-    let control = Arc::new(Control::new(settings)?);
+    let control = Arc::new(check::admit(&config, settings)?);
     let tls = control.certificates();
     let (group, member) = (config.group.0, config.member);
     let disk = Disk::claim(&config)?;
@@ -90,11 +90,16 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let vitals = Vitals::new(&config, control.clone());
     let trusts_loopback = !settings.tls && config.http.ip().to_canonical().is_loopback();
     let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone(), trusts_loopback);
-    let opened = admin.opened();
+    let stage = admin.stage();
     http::serve(config.http, settings, tls.clone(), move |request| admin.respond(&request))?;
 
     let clocks = Clocks::start();
-    let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark(settings)?);
+    let store = disk.open_store(settings, || {
+        *stage.lock() = Stage::WaitingForSpace;
+        starter::confirm();
+    })?;
+    *stage.lock() = Stage::Opening;
+    let (log, mark) = (disk.open_log()?, disk.open_mark(settings)?);
     let activity = core_config.shard.activity.clone();
     let mut core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
@@ -104,7 +109,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let steward = Steward::start(config.clone(), control, mailbox.clone())?;
     let on_signal = mailbox.clone();
     process::on_termination(move |_| on_signal.post(Mail::Stop))?;
-    opened.store(true, std::sync::atomic::Ordering::Relaxed);
+    *stage.lock() = Stage::Open;
 
     let own = Party::Node(group, member);
     let format = RequiredFormat::of(&config.data_dir)?;
@@ -118,6 +123,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     watchdog::start(activity, [links.clone(), link_thread.links().clone()], pulse.clone(), election_timeout)?;
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
+    starter::confirm();
 
     let (intake, workers) = (Intake::default(), Workers::new(settings, mailbox.clone()));
     let peers = Peers::new(group, member);

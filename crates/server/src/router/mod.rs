@@ -196,5 +196,6 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         process::exit(0)
     })?;
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
+    crate::starter::confirm();
     door::deal(poll, listener, &router, &workers, settings)
 }

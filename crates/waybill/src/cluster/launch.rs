@@ -3,24 +3,26 @@
 //! Invariant: a process does nothing until that file names it, so a launcher that dies leaves none that cannot be found.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use waybill_protocol::GroupId;
-use waybill_server::{GroupName, NODE_PORT, Settings, close_to_others};
+use waybill_server::{GroupName, NODE_PORT, STARTER_VARIABLE, Settings, close_to_others};
 
 use super::layout::{Kind, Layout, Process};
 use super::sizing;
 
 /// Time for a node to hand over and flush.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
-/// Tells a process to wait for a byte on its standard input.
-const AWAIT_VARIABLE: &str = "WAYBILL_AWAIT_PID_FILE";
+/// A node with a long log to read takes longer.
+const START_TIME_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Start {
@@ -69,19 +71,39 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     command.env_remove(waybill_server::Setting::VARIABLE);
     // libfaketime names this process's semaphore there, and ends a child that comes for it after we have gone.
     command.env_remove("FAKETIME_SHARED");
-    command.env(AWAIT_VARIABLE, "1").stdin(Stdio::piped());
     Ok(command)
 }
 
+/// The caller must watch for the process's exit.
 pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<Child> {
+    spawn(layout, process, start).map(|(child, _)| child)
+}
+
+/// Starts a process again, and fails if it exits before it has opened its ports and its disk.
+pub(crate) fn start_and_confirm(layout: &Layout, process: &Process) -> anyhow::Result<()> {
+    let (_, mut link) = spawn(layout, process, Start::Again)?;
+    link.set_read_timeout(Some(START_TIME_MAX))?;
+    match link.read_exact(&mut [0]) {
+        Ok(()) => {}
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            eprintln!("{} is still starting; `waybill cluster status` will show how that ends.", process.name);
+        }
+        Err(_) => bail!(last_words(layout, process)),
+    }
+    Ok(())
+}
+
+/// Also gives the other end of the process's standard input.
+fn spawn(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<(Child, UnixStream)> {
     let (log_file, pid_file) = (layout.log_file(process), layout.pid_file(process));
     for dir in [&log_file, &pid_file].into_iter().filter_map(|file| file.parent()) {
         std::fs::create_dir_all(dir)?;
         close_to_others(dir).with_context(|| format!("cannot close {} to other users", dir.display()))?;
     }
     let log = File::options().create(true).append(true).open(&log_file)?;
+    let (mut command, (mut link, input)) = (command(layout, process, start)?, UnixStream::pair()?);
+    command.env(STARTER_VARIABLE, "1").stdin(OwnedFd::from(input));
     // In a process group of its own, so that a Ctrl-C meant for its starter does not reach it.
-    let mut command = command(layout, process, start)?;
     let child = ignoring_hangups(&mut command).stdout(log.try_clone()?).stderr(log).process_group(0).spawn();
     let mut child = child.with_context(|| format!("cannot start {}", process.name))?;
 
@@ -90,8 +112,16 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
         return Err(error);
     }
     // If it has exited already, whoever waits for it will say why.
-    let _ = child.stdin.take().map(|mut input| input.write_all(b"\n"));
-    Ok(child)
+    let _ = link.write_all(b"\n");
+    Ok((child, link))
+}
+
+/// Whether a running node could be started again by this build, with the layout's settings.
+pub(crate) fn check(layout: &Layout, node: &Process) -> anyhow::Result<()> {
+    let done = command(layout, node, Start::Again)?.arg("--check").output()?;
+    let complaint = String::from_utf8_lossy(&done.stderr);
+    ensure!(done.status.success(), "{} would not come back:\n  {}", node.name, complaint.trim_end());
+    Ok(())
 }
 
 /// While this is held, no other command can give a process its pid file. Take it after `Layout::lock`, if at all.
@@ -111,14 +141,6 @@ fn write_pid_file(layout: &Layout, process: &Process, child: &Child) -> anyhow::
     let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
     std::fs::write(&path, format!("{}\n{started}\n", child.id()))
         .with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The other half of `start`, in the process that it starts.
-pub(crate) fn await_pid_file() -> anyhow::Result<()> {
-    if std::env::var_os(AWAIT_VARIABLE).is_some() {
-        std::io::stdin().read_exact(&mut [0]).context("the command that was starting this process has ended")?;
-    }
-    Ok(())
 }
 
 /// The kernel sends a hangup to a process that is paused as its starter exits. A session of its own would also prevent

@@ -49,7 +49,7 @@ pub(crate) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Start one stopped process again, on whatever its data directory holds
+    /// Start one stopped process again, on whatever its data directory holds; fail if it refuses to start
     Start {
         #[command(flatten)]
         cluster: Existing,
@@ -199,7 +199,7 @@ pub(crate) fn start(layout: &Layout, name: &str) -> anyhow::Result<()> {
     // One that was signalled a moment ago may still be on its way out.
     let is_gone = launch::wait_until_gone(layout, std::slice::from_ref(&process), Duration::from_secs(5));
     ensure!(is_gone, "{name} is already running");
-    launch::start(layout, &process, launch::Start::Again).map(drop)
+    launch::start_and_confirm(layout, &process)
 }
 
 fn vouch(layout: &Layout, name: &str) -> anyhow::Result<()> {

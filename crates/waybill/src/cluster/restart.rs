@@ -28,6 +28,9 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
     let order = order(&layout, names)?;
     order.iter().try_for_each(|process| wait_until_spare(&layout, process, &interrupted))?;
     layout.change_settings(settings)?;
+    for node in order.iter().filter(|it| it.group().is_some() && launch::pid(&layout, it).is_some()) {
+        launch::check(&layout, node).context("refusing to stop any process")?;
+    }
     layout.save()?;
     if layout.routers == 1 && order.iter().any(|process| process.group().is_none()) {
         eprintln!("This cluster has only one router, so its clients will have to reconnect.");
