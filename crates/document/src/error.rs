@@ -199,8 +199,8 @@ named_codes! {
     /// The transaction passed 32 MiB in one group.
     TransactionTooLarge = 257,
     ExceededTimeLimit = 262,
-    /// Also for `create` and `createIndexes`, which could not be undone.
     InvalidResumeToken = 260,
+    /// Also for `createIndexes` on a collection that is not new and empty, which could not be undone.
     OperationNotSupportedInTransaction = 263,
     /// The router has no room for another connection. The message says which limit was reached.
     TooManyFilesOpen = 264,
