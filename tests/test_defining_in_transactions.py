@@ -53,6 +53,19 @@ def test_another_clients_insert_keeps_none_of_an_open_transactions_rules(uri, cl
     assert db.pallets.count_documents({}) == 2 and not db.pallets.options() and set(db.pallets.index_information()) == {"_id_"}
 
 
+@pytest.mark.waybill_only
+def test_nor_does_it_if_its_router_knew_the_collection_before_its_indexes(cluster, db):
+    with cluster.router(0) as first, cluster.router(1) as second, first.start_session() as session:
+        own, other = first[db.name], second[db.name]
+        session.start_transaction()
+        own.command("create", "pallets", session=session)
+        assert other.pallets.find_one() is None
+        own.pallets.create_index("n", unique=True, session=session)
+        other.pallets.insert_many([{"n": 1}, {"n": 1}])
+        session.abort_transaction()
+    assert db.pallets.count_documents({}) == 2 and set(db.pallets.index_information()) == {"_id_"}
+
+
 def test_only_a_new_and_empty_collection_can_be_defined(client, db):
     db.old.create_index("n")
     with client.start_session() as session:

@@ -45,9 +45,14 @@ impl Ddl {
 
     /// Its group is asked first, so that one which exists is served while the catalog elects.
     pub(super) async fn is_unused(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
-        if self.directory().is_removed(entry.layout.ranges[0].group) {
+        let group = entry.layout.ranges[0].group;
+        // A creator's indexes raise the version, so there a later one is no sign of use.
+        let version = if entry.creator.is_some() { u64::MAX } else { entry.version };
+        if self.directory().is_removed(group) {
             return Ok(false);
-        } else if self.probe_provisional(entry, false, self.tick()).await? != Occupancy::Unused {
+        } else if self.probe(group, CollectionRef { id: entry.id, version }, false, self.tick()).await?
+            != Occupancy::Unused
+        {
             let entry = entry.clone();
             // So that later commands need not ask.
             self.start_chore(Chore::SettleProvisional(entry.id), async move |worker| {
