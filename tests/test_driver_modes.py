@@ -71,7 +71,9 @@ def test_a_router_can_pose_as_a_replica_set(tmp_path):
         cluster = Cluster(tmp_path, port)
         settings = [f"--set=replica_set=rs0/127.0.0.1:{port}", "--set=cache_mib=64"]
         try:
-            cluster.run("up", "--detach", "--groups", 1, "--routers", 1, "--port", port, *settings)
+            cluster.run("up", "--detach", "--groups", 1, "--routers", 2, "--port", port, *settings)
+            with raw.Connection(port + 1) as other:
+                assert "setName" not in other.command("admin", {"hello": 1})
             with MongoClient("127.0.0.1", port, replicaSet="rs0") as client, client.start_session() as session:
                 session.with_transaction(lambda session: client.shop.things.insert_one({"_id": 1}, session=session))
                 assert ids(client.shop.things.find()) == [1]

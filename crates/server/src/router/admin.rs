@@ -32,6 +32,8 @@ pub struct RouterStatus {
     /// By name, the groups that it sends nothing although their nodes answer, and why.
     #[serde(default)]
     pub refusals: BTreeMap<String, String>,
+    /// The value in force, which may have been changed live.
+    pub drain_s: Option<u64>,
 }
 
 pub(super) struct Admin {
@@ -54,7 +56,8 @@ impl Admin {
                     _ = answer.send((worker.reach_now().is_cut_off, worker.refusals()));
                 });
                 let (open_transactions, (cut_off, refusals)) = (stats.open_transactions, found.unwrap_or_default());
-                Response::json(&RouterStatus { connections, open_transactions, cut_off, refusals })
+                let drain_s = Some(self.console.control.obeyed().settings.drain_s);
+                Response::json(&RouterStatus { connections, open_transactions, cut_off, refusals, drain_s })
             }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);

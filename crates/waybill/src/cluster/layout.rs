@@ -20,6 +20,7 @@ use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, Sett
 use super::launch::Start;
 
 pub(super) const FILE_NAME: &str = "cluster.toml";
+const REPLICA_SET: &str = "replica_set";
 /// Of that file.
 pub(crate) const FORMAT: u32 = 2;
 const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
@@ -296,12 +297,34 @@ impl Layout {
             self.settings.insert(key, value);
         }
         Settings::from_table(self.settings.clone())?;
+        if self.settings.get(REPLICA_SET) != before.get(REPLICA_SET) && self.replica_set_address().is_some() {
+            let has_owner = self.routers == 1 || self.posing_router().is_some();
+            ensure!(has_owner, "replica_set must end in the port of the one router that is to pose as it");
+        }
         let is_running = || self.processes().iter().any(|process| super::launch::pid(self, process).is_some());
         ensure!(
             certificates(self) == certificates_before || !is_running(),
             "the running processes would have other certificates than the new ones, so stop the cluster first: `waybill cluster down`"
         );
         Ok(self.settings != before && is_running())
+    }
+
+    /// `replica_set` is only for the router that it names: drivers give up for good any other that poses as it.
+    pub(crate) fn settings_of(&self, process: &Process) -> toml::Table {
+        let mut settings = self.settings.clone();
+        if self.posing_router().is_some_and(|router| router.name != process.name) {
+            settings.remove(REPLICA_SET);
+        }
+        settings
+    }
+
+    fn replica_set_address(&self) -> Option<String> {
+        Some(Settings::from_table(self.settings.clone()).ok()?.replica_set()?.1)
+    }
+
+    fn posing_router(&self) -> Option<Process> {
+        let port = self.replica_set_address()?.rsplit_once(':')?.1.parse().ok()?;
+        self.processes().into_iter().find(|process| process.kind == Kind::Router { port })
     }
 
     pub(crate) fn is_on(&self, setting: &str) -> bool {

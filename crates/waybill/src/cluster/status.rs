@@ -50,6 +50,8 @@ enum Detail {
         state: &'static str,
         connections: Option<i64>,
         refusals: BTreeMap<String, String>,
+        #[serde(skip)]
+        drain_s: Option<u64>,
     },
 }
 
@@ -110,7 +112,8 @@ impl ProcessStatus {
                 let status: Option<RouterStatus> = serde_json::from_str(&answer).ok();
                 let state = status.as_ref().map_or("unreachable", |status| if status.cut_off { CUT_OFF } else { "up" });
                 let connections = status.as_ref().map(|status| status.connections);
-                Detail::Router { port, state, connections, refusals: status.map(|it| it.refusals).unwrap_or_default() }
+                let (refusals, drain_s) = status.map(|it| (it.refusals, it.drain_s)).unwrap_or_default();
+                Detail::Router { port, state, connections, refusals, drain_s }
             }
         };
         let (name, ip, log_file) = (process.name.clone(), process.ip, layout.log_file(&process));
@@ -121,6 +124,13 @@ impl ProcessStatus {
         match &self.detail {
             Detail::Node { status, .. } => Some(status),
             Detail::Router { .. } => None,
+        }
+    }
+
+    pub(crate) fn drain_s(&self) -> Option<u64> {
+        match self.detail {
+            Detail::Node { .. } => None,
+            Detail::Router { drain_s, .. } => drain_s,
         }
     }
 
