@@ -57,6 +57,21 @@ def test_a_stopping_router_and_primary_let_an_open_transaction_commit(own):
         assert client.db.pallets.find_one() == {"_id": 7, "moves": 4}
 
 
+def test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live():
+    drain_s = 22  # Longer than the 20 s that a restart allows beyond it.
+    with Cluster.running(groups=1, settings={"drain_s": 0}) as cluster, cluster.router(0) as client:
+        cluster.run("settings", f"drain_s={drain_s}")
+        log = Path(cluster.process("router-0")["log_file"])
+        eventually(lambda: "now override" in log.read_text(), "the router obeys")
+        client.db.pallets.insert_many({} for _ in range(9))
+        report = client.db.pallets.find(batch_size=2)
+        next(report)
+        began = time.monotonic()
+        cluster.run("restart", "router-0")
+        assert time.monotonic() - began >= drain_s
+        assert "out of time" in log.read_text()
+
+
 def test_a_transaction_that_never_ends_does_not_keep_a_primary_from_stopping(own):
     with own.router(0) as client, client.start_session() as session:
         session.start_transaction()

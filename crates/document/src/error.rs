@@ -157,6 +157,8 @@ named_codes! {
     UnknownReplWriteConcern = 79,
     IndexOptionsConflict = 85,
     IndexKeySpecsConflict = 86,
+    /// The router is stopping, or is cut off behind a load balancer. Drivers connect afresh. A write may yet take effect.
+    ShutdownInProgress = 91,
     OperationFailed = 96,
     /// `w` was 3 or more. The write stands, on a majority.
     UnsatisfiableWriteConcern = 100,

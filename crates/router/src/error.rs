@@ -12,7 +12,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Error {
-    /// The code is never one of those that make a driver give up on the router: a group that has no primary is
+    /// The core uses none of the codes that make a driver give up on the router: a group that has no primary is
     /// reported as `HostUnreachable`.
     pub cause: Cause,
     pub advice: Advice,
@@ -84,7 +84,10 @@ impl Fault {
 
 /// A group could not be made to answer, or a change was cut short, so the request may or may not have taken effect.
 pub(crate) fn is_outage(code: Code) -> bool {
-    matches!(code, Code::HostUnreachable | Code::IngressRequestRateLimitExceeded | Code::PermitRevoked)
+    matches!(
+        code,
+        Code::HostUnreachable | Code::ShutdownInProgress | Code::IngressRequestRateLimitExceeded | Code::PermitRevoked
+    )
 }
 
 /// The failure came of timing, not of what was asked.

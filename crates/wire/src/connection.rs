@@ -51,6 +51,8 @@ pub(crate) struct Connection {
     pub(crate) login: RefCell<Login>,
     /// Only in load-balanced mode.
     pub(crate) pinned: RefCell<Option<Pinned>>,
+    /// It may be a driver's monitor, and has had no `hello` answered since the router began to leave.
+    pub(crate) needs_steering: Cell<bool>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
     /// Its command is a change stream's `getMore`, which is meant to wait, and can be resumed on any router.
@@ -68,6 +70,7 @@ pub struct Detached {
     time_shown: Cell<Timestamp>,
     login: RefCell<Login>,
     pinned: RefCell<Option<Pinned>>,
+    needs_steering: Cell<bool>,
     last_reply_id: Cell<i32>,
 }
 
@@ -98,6 +101,7 @@ impl Connection {
             time_shown,
             login,
             pinned: RefCell::default(),
+            needs_steering: Cell::default(),
             is_working,
             is_watching: Cell::default(),
             inbox,
@@ -116,6 +120,7 @@ impl Connection {
             time_shown,
             login,
             pinned,
+            needs_steering,
             last_reply_id,
             host: _,
             id: _,
@@ -129,13 +134,30 @@ impl Connection {
             inbox: _,
             owes_reply: _,
         } = self;
-        Detached { serial, address, activity: tracker.activity, time_shown, login, pinned, last_reply_id }
+        Detached {
+            serial,
+            address,
+            activity: tracker.activity,
+            time_shown,
+            login,
+            pinned,
+            needs_steering,
+            last_reply_id,
+        }
     }
 
     pub(crate) fn attach(host: Rc<Host>, id: ConnectionId, detached: Detached) -> Self {
-        let Detached { serial, address, activity, time_shown, login, pinned, last_reply_id } = detached;
+        let Detached { serial, address, activity, time_shown, login, pinned, needs_steering, last_reply_id } = detached;
         let tracker = Tracker::of(activity);
-        Self { tracker, time_shown, login, pinned, last_reply_id, ..Self::new(host, id, serial, address) }
+        Self {
+            tracker,
+            time_shown,
+            login,
+            pinned,
+            needs_steering,
+            last_reply_id,
+            ..Self::new(host, id, serial, address)
+        }
     }
 
     /// Whether there is room for more.
@@ -165,6 +187,10 @@ impl Connection {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.inbox.borrow().reader.is_some()
+    }
+
+    pub(crate) fn is_load_balanced(&self) -> bool {
+        self.pinned.borrow().is_some()
     }
 
     pub(crate) fn owes_reply(&self) -> bool {

@@ -23,6 +23,7 @@ use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
 use crate::finished::Outcome;
 use crate::frame::{Invalid, Message};
+use crate::leaving::{self, Leaving};
 use crate::long_reply::REPLY_BYTES_MAX;
 use crate::options::Options;
 use crate::outline::Outline;
@@ -176,8 +177,11 @@ async fn run(
     connection.shape_key.set(ShapeKey::of(outline, &mut connection.host.shape_scratch.borrow_mut()));
     stable_api::check(&call)?;
 
-    if connection.host.shared.leaving.is_set() {
-        Box::pin(crate::leaving::delay(command, &call)).await;
+    if command.kind != Kind::Handshake {
+        connection.needs_steering.set(false);
+    }
+    if call.router_is(Leaving::Closing) {
+        Box::pin(leaving::hold(command, &call)).await;
     }
     let is_stream = |id| call.worker().is_change_stream(CursorId(id));
     connection.is_watching.set(command.name == "getMore" && call.subject().is_ok_and(is_stream));
@@ -199,6 +203,7 @@ async fn perform(command: &Command, call: &mut Call<'_>, test_commands: bool) ->
         if error.advice == Advice::RerunTransaction {
             error = Box::pin(commands::confirm_rerun(call, error)).await;
         }
+        leaving::evict_if_balanced(command, call, &mut error);
         call.hide_values(command.name, &mut error.cause);
         return Err(error);
     }
@@ -271,6 +276,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     match command.handler {
         Handler::Direct(handler) => {
             check_direct(command, context.mode)?;
+            leaving::refusal(command, call, context.mode).map_or(Ok(()), Err)?;
             audited(Change::of(command, call), handler(call)).await
         }
         Handler::Operation(handler) => {
@@ -301,7 +307,11 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                 call.require(|user| user.may(Action::CreateCollection, &permit.database))?;
                 operation.require_permit(permit);
             }
-            let outcome = audited(Change::of(command, call), handler(call, &mut operation)).await;
+            let outcome = match leaving::refusal(command, call, context.mode) {
+                // Only the operation can say what its client may do next.
+                Some(cause) => Err(operation.fail(cause)),
+                None => audited(Change::of(command, call), handler(call, &mut operation)).await,
+            };
             operation.await_claim().await.and(outcome)?;
             operation.keep_transaction()?;
             call.bind_to_rights(&operation);

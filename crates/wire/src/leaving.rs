@@ -1,13 +1,18 @@
-//! Seeing clients off before a router stops, so that none of them meets an error.
+//! Seeing clients off a router that is stopping or cut off, so that none of them meets an error.
 //!
-//! MongoDB's way is to fail `hello`. A driver then forgets the router at once, and the transactions and cursors that
-//! are pinned to it fail. But drivers also avoid a router that is over 15 ms slower than another, while pinned work
+//! MongoDB's way to stop is to fail `hello`. A driver then forgets the router at once, and the transactions and cursors
+//! that are pinned to it fail. But drivers also avoid a router that is over 15 ms slower than another, while pinned work
 //! goes on. They time a `hello` every ten seconds, so a router that is leaving answers those slowly.
+//!
+//! A driver that knows one address cannot be steered, and is sent away with `ShutdownInProgress`. Closing its
+//! connections would not do: Node's repeats only the first of the writes that lose theirs together.
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use waybill_router::Mode;
+use bson::{RawBsonRef, RawDocument};
+use waybill_document::{Code, Error};
+use waybill_router::{Advice, Mode};
 
 use crate::call::Call;
 use crate::commands::{Command, Kind};
@@ -15,16 +20,21 @@ use crate::frontend::{Frontend, Service};
 
 /// Drivers smooth their timings, with a new one counting for a fifth or a tenth.
 const SLOW_HELLO: Duration = Duration::from_millis(500);
-/// A connection's first is all that a new driver goes by, so it counts in full. It may hold up a pinned transaction.
+/// A monitor's first is all that a new driver goes by, so it counts in full.
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
+/// For a first one that may be a pool's, for which a request with a time limit is waiting.
+const SLOW_DOUBTFUL_HELLO: Duration = Duration::from_millis(50);
+const CHECK_HELD_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leaving {
     /// Everything is served, and drivers are steered to other routers.
     Steering = 1,
-    /// Only transactions and cursors that have begun are served. Other commands wait until their connections close,
-    /// which drivers take as a reason to retry.
+    /// Only transactions and cursors that have begun are served. Other commands are held, since refusing one would make
+    /// its driver give those up.
     Closing = 2,
+    /// Those others are refused. No `hello` is answered, or their only retry would come here too.
+    Closed = 3,
 }
 
 #[derive(Default)]
@@ -36,13 +46,13 @@ impl Service {
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.0.leaving.is_set()
+        self.0.leaving.has_reached(Leaving::Steering)
     }
 }
 
 impl LeavingFlag {
-    pub(crate) fn is_set(&self) -> bool {
-        self.0.load(Relaxed) != 0
+    pub(crate) fn has_reached(&self, stage: Leaving) -> bool {
+        self.0.load(Relaxed) >= stage as u8
     }
 }
 
@@ -52,24 +62,95 @@ impl Frontend {
         let is_running = self.connections.values().any(|(it, _)| it.owes_reply() && it.is_working.get());
         self.host.has_worked.take() || is_running
     }
+
+    /// Whether some driver may still think this router as quick as any. One that polls would not see it exit.
+    pub fn has_unsteered_driver(&self) -> bool {
+        self.connections.values().any(|(it, _)| it.needs_steering.get())
+    }
 }
 
-/// Before each command, once the router is leaving.
-pub(crate) async fn delay(command: &Command, call: &Call<'_>) {
-    call.connection.is_working.set(false);
-    if command.kind == Kind::Handshake {
-        // A monitor's long wait is not timed.
-        if call.arguments.peek("maxAwaitTimeMS").is_none() {
-            let is_first = call.arguments.peek("client").is_some();
-            call.worker().sleep(if is_first { SLOW_FIRST_HELLO } else { SLOW_HELLO }).await;
-        }
-    } else if call.connection.host.shared.leaving.0.load(Relaxed) == Leaving::Closing as u8 {
-        let mode = call.options.context(call.connection.time_shown.get()).map(|context| context.mode);
-        let has_begun = matches!(mode, Ok(Mode::Transaction { start: false, .. }))
-            || matches!(command.name, "getMore" | "killCursors")
-            || command.kind == Kind::Login;
-        if !has_begun {
-            std::future::pending::<()>().await;
-        }
+impl Call<'_> {
+    pub(crate) fn router_is(&self, stage: Leaving) -> bool {
+        self.connection.host.shared.leaving.has_reached(stage)
     }
+}
+
+/// Before the reply to each `hello`. `client` comes with a connection's first.
+pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
+    let first_delay = client.map(|client| first_hello_delay(call, client));
+    if !call.router_is(Leaving::Steering) {
+        if let Some(delay) = first_delay {
+            call.connection.needs_steering.set(!delay.is_zero());
+        }
+        return;
+    }
+    // A monitor's long wait is not timed.
+    if !call.streams {
+        call.worker().sleep(first_delay.unwrap_or(SLOW_HELLO)).await;
+    }
+    call.connection.needs_steering.set(false);
+    if call.router_is(Leaving::Closed) {
+        std::future::pending::<()>().await;
+    }
+}
+
+/// None if it cannot be the monitor's of a driver with a choice of routers.
+fn first_hello_delay(call: &Call<'_>, client: &RawDocument) -> Duration {
+    let config = call.worker().router().config();
+    let hello = waybill_document::trusted(&call.message.body);
+    let has = |field| hello.get(field).is_ok_and(|value| value.is_some_and(|it| it != RawBsonRef::Boolean(false)));
+    let driver = client.get_document("driver").and_then(|driver| driver.get_str("name")).unwrap_or_default();
+    // No monitor logs in, and PyMongo's offer no compression.
+    let is_pymongo = driver.starts_with("PyMongo");
+    let is_pooled = has("speculativeAuthenticate") || has("saslSupportedMechs") || is_pymongo && has("compression");
+    if is_pooled || has("loadBalanced") || config.replica_set.is_some() {
+        Duration::ZERO
+    } else if is_pymongo || call.connection.enforces_access() {
+        SLOW_FIRST_HELLO
+    } else {
+        SLOW_DOUBTFUL_HELLO
+    }
+}
+
+/// Before each command, once the router is closing.
+pub(crate) async fn hold(command: &Command, call: &Call<'_>) {
+    call.connection.is_working.set(false);
+    let context = call.options.context(call.connection.time_shown.get());
+    while context.as_ref().is_ok_and(|it| is_new_work(command, it.mode)) && !call.router_is(Leaving::Closed) {
+        call.worker().sleep(CHECK_HELD_EVERY).await;
+    }
+}
+
+/// Why the command must go to another router, or to this one's successor, without running here.
+pub(crate) fn refusal(command: &Command, call: &Call<'_>, mode: Mode) -> Option<Error> {
+    let reason = if call.router_is(Leaving::Closed) {
+        "this router is stopping"
+    } else if is_stranded(call) {
+        "this router is cut off from the nodes"
+    } else {
+        return None;
+    };
+    is_new_work(command, mode).then(|| Error::new(Code::ShutdownInProgress, reason))
+}
+
+/// Behind a load balancer a driver has no monitor, so only a command's failure can make it drop its connections here.
+pub(crate) fn evict_if_balanced(command: &Command, call: &Call<'_>, error: &mut waybill_router::Error) {
+    if error.cause.code == Code::HostUnreachable && is_stranded(call) {
+        error.cause.code = Code::ShutdownInProgress;
+    }
+    // Node's driver repeats a read on the same connection, unless it is closed.
+    let is_read = error.advice == Advice::None && command.kind != Kind::Write && !call.options.in_transaction;
+    if error.cause.code == Code::ShutdownInProgress && is_read && call.connection.is_load_balanced() {
+        error.advice = Advice::HangUp;
+    }
+}
+
+fn is_stranded(call: &Call<'_>) -> bool {
+    call.connection.is_load_balanced() && call.worker().is_cut_off()
+}
+
+fn is_new_work(command: &Command, mode: Mode) -> bool {
+    !matches!(mode, Mode::Transaction { start: false, .. })
+        && !matches!(command.name, "getMore" | "killCursors")
+        && !matches!(command.kind, Kind::Handshake | Kind::Login)
 }

@@ -54,6 +54,10 @@ impl Rig {
         self.effects()
     }
 
+    fn next_effect(&mut self) -> Effect {
+        (0..10_000).find_map(|_| self.run_for(Duration::from_millis(10)).pop()).expect("nothing happened")
+    }
+
     fn effects(&mut self) -> Vec<Effect> {
         let mut effects = Vec::new();
         self.frontend.drain_effects(|_, effect| effects.push(effect));
@@ -180,14 +184,74 @@ fn frames_that_come_together_take_turns_with_other_clients() {
     assert_eq!(effects.len(), 20);
 }
 
+fn handshake(driver: &str, extra: &RawDocumentBuf) -> RawDocumentBuf {
+    let mut hello = rawdoc! { "hello": 1, "client": { "driver": { "name": driver } }, "$db": "admin" };
+    extra.iter().flatten().for_each(|(name, value)| hello.append(name, value));
+    hello
+}
+
 #[test]
-fn a_router_that_is_leaving_seems_slow_to_a_new_driver_too() {
+fn a_router_that_is_leaving_seems_slow_to_a_new_driver_but_not_to_its_pool() {
+    for (driver, extra, millis) in [
+        ("PyMongo|c", rawdoc! {}, 200..1000),
+        ("PyMongo|c", rawdoc! { "compression": [] }, 0..15),
+        ("nodejs", rawdoc! { "compression": [] }, 40..80),
+        ("nodejs", rawdoc! { "saslSupportedMechs": "admin.clerk" }, 0..15),
+        ("nodejs", rawdoc! { "loadBalanced": true }, 0..15),
+    ] {
+        let service = Service::default();
+        let mut rig = Rig::of(&service);
+        service.leave(Leaving::Steering);
+        assert!(rig.send(message(0, &handshake(driver, &extra))));
+        assert_eq!(document(&rig.next_effect()).get_str("msg").unwrap(), "isdbgrid");
+        assert!(millis.contains(&rig.now.instant.0.as_millis()), "{driver} with {extra:?} took {:?}", rig.now.instant);
+    }
+}
+
+#[test]
+fn a_driver_that_polls_is_steered_only_by_its_next_hello() {
     let service = Service::default();
     let mut rig = Rig::of(&service);
+    let poll = rawdoc! { "hello": 1, "$db": "admin" };
+    rig.command(&handshake("nodejs", &rawdoc! {}));
+    rig.command(&poll);
+    let detached = rig.frontend.detach(CLIENT);
+    rig.frontend.attach(CLIENT, detached);
     service.leave(Leaving::Steering);
-    assert!(rig.send(message(0, &rawdoc! { "hello": 1, "client": {}, "$db": "admin" })));
-    assert!(rig.run_for(Duration::from_millis(200)).is_empty());
-    assert_eq!(document(&rig.run_for(Duration::from_secs(1))[0]).get_str("msg").unwrap(), "isdbgrid");
+    assert!(rig.send(message(0, &poll)));
+    assert!(rig.run_for(Duration::from_millis(100)).is_empty() && rig.frontend.has_unsteered_driver());
+    rig.next_effect();
+    assert!(!rig.frontend.has_unsteered_driver());
+}
+
+#[test]
+fn a_command_that_a_closing_router_held_is_told_to_go_elsewhere() {
+    let service = Service::default();
+    let mut rig = Rig::of(&service);
+    service.leave(Leaving::Closing);
+    assert!(rig.send(ping()));
+    assert!(rig.run_for(Duration::from_millis(100)).is_empty());
+    service.leave(Leaving::Closed);
+    assert_eq!(document(&rig.next_effect()).get_str("codeName").unwrap(), "ShutdownInProgress");
+    assert!(rig.send(message(0, &rawdoc! { "hello": 1, "$db": "admin" })));
+    assert!(rig.run_for(Duration::from_secs(1)).is_empty(), "its driver would try here again");
+}
+
+#[test]
+fn a_router_that_is_cut_off_rids_itself_of_load_balanced_clients() {
+    let mut rig = Rig::new();
+    rig.command(&handshake("nodejs", &rawdoc! { "loadBalanced": true }));
+    let lsid = rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) };
+    let insert = rawdoc! { "insert": "c", "documents": [{}], "lsid": lsid, "txnNumber": 1_i64, "$db": "d" };
+    // The first is waiting when the router finds that it is cut off, and the second comes afterwards.
+    for _ in 0..2 {
+        assert!(rig.send(message(0, &insert)));
+        let reply = document(&rig.next_effect());
+        assert_eq!(reply.get_str("codeName").unwrap(), "ShutdownInProgress");
+        assert_eq!(reply.get_array("errorLabels").unwrap().get_str(0).unwrap(), "RetryableWriteError");
+    }
+    assert!(rig.send(message(0, &rawdoc! { "find": "c", "$db": "d" })));
+    assert!(matches!(rig.next_effect(), Effect::Close { cause: None, .. }));
 }
 
 #[test]

@@ -467,7 +467,8 @@ impl Operation {
         }
     }
 
-    pub(crate) fn fail(&mut self, cause: Cause) -> Error {
+    /// Aborts its transaction, if any, and adds the advice.
+    pub fn fail(&mut self, cause: Cause) -> Error {
         self.abort(&cause);
         let held = self.transaction().map(|transaction| transaction.attempt);
         assert!(held.is_none(), "{held:?} is still open after its command failed with {:?}", cause.code);

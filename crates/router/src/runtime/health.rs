@@ -45,7 +45,7 @@ impl Runtime {
         self.local().links.borrow().any_troubled()
     }
 
-    pub(crate) fn is_cut_off(&self) -> bool {
+    pub fn is_cut_off(&self) -> bool {
         self.local().links.borrow().is_cut_off()
     }
 

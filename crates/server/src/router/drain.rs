@@ -4,16 +4,18 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use waybill_router::{Router, Worker};
-use waybill_wire::{Leaving, Service};
+use waybill_wire::{Frontend, Leaving, Service};
 
 use super::Workers;
 use super::visits::{Mail, run_task};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// After this long with no command, the clients that are still connected are only watching.
+/// After this long with no command, the drivers that have been steered have acted on it.
 const QUIET: Duration = Duration::from_secs(1);
 /// The end of the drain, for clients that know no other router. Their new commands wait this long at most.
 const CLOSING: Duration = Duration::from_secs(2);
+/// Time to refuse those commands. A transaction's first must claim its number before it can be told to run again.
+const REFUSING: Duration = Duration::from_secs(1);
 const DEREGISTER_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Drain {
@@ -23,19 +25,25 @@ pub(super) struct Drain {
 }
 
 impl Drain {
-    /// Returns when the process may exit, which is within `limit`.
+    /// Returns when the process may exit, which is at most `REFUSING` after `limit`.
     pub(super) fn run(&self, limit: Duration) {
-        let (started, closing) = (Instant::now(), CLOSING.min(limit / 2));
+        let end = Instant::now() + limit;
         tracing::info!("draining clients for up to {limit:?}; SIGINT, or a second signal, stops at once");
         self.service.leave(Leaving::Steering);
-        if self.await_quiet(started + limit - closing, QUIET, true) {
-            return;
-        }
+        let is_needed = || self.has_pinned_work() || self.any_frontend(Frontend::has_unsteered_driver);
+        self.await_quiet(end - CLOSING.min(limit / 2), QUIET, is_needed);
+
         self.service.leave(Leaving::Closing);
-        if !self.await_quiet(started + limit, 2 * CHECK_EVERY, false) {
+        if !self.await_quiet(end, CHECK_EVERY, || self.has_pinned_work()) {
             let transactions = self.router.stats().open_transactions;
-            tracing::warn!(transactions, "out of time; commands and transactions that have not ended are cut off");
+            tracing::warn!(
+                transactions,
+                "out of time; commands, cursors and transactions that have not ended are cut off"
+            );
         }
+
+        self.service.leave(Leaving::Closed);
+        self.await_quiet(Instant::now() + REFUSING.min(limit), 2 * CHECK_EVERY, || false);
     }
 
     /// Tells the catalog what only this router knows, so that the loss of a group need not leave outcomes unknown.
@@ -46,14 +54,12 @@ impl Drain {
         }
     }
 
-    fn await_quiet(&self, deadline: Instant, quiet: Duration, minds_cursors: bool) -> bool {
+    /// Whether, before `deadline`, the router has gone for `quiet` without running a command or being needed.
+    fn await_quiet(&self, deadline: Instant, quiet: Duration, is_needed: impl Fn() -> bool) -> bool {
         let mut busy_at = Instant::now();
         while self.workers.connections.get() > 0 {
-            let (stats, now) = (self.router.stats(), Instant::now());
-            if self.poll_activity()
-                || stats.open_transactions > 0
-                || minds_cursors && stats.open_cursors > stats.change_streams
-            {
+            let now = Instant::now();
+            if self.any_frontend(Frontend::poll_activity) || is_needed() {
                 busy_at = now;
             }
             if now - busy_at >= quiet || now >= deadline {
@@ -64,12 +70,17 @@ impl Drain {
         true
     }
 
-    fn poll_activity(&self) -> bool {
+    fn has_pinned_work(&self) -> bool {
+        let stats = self.router.stats();
+        stats.open_transactions > 0 || stats.open_cursors > stats.change_streams
+    }
+
+    fn any_frontend(&self, test: fn(&Frontend) -> bool) -> bool {
         let (reply, answers) = mpsc::channel();
         let asked = self.workers.started();
         for worker in asked {
             let reply = reply.clone();
-            worker.post(Mail::Visit(Box::new(move |_, frontend| _ = reply.send(frontend.poll_activity()))));
+            worker.post(Mail::Visit(Box::new(move |_, frontend| _ = reply.send(test(frontend)))));
         }
         asked.iter().any(|_| answers.recv_timeout(QUIET).unwrap_or(true))
     }

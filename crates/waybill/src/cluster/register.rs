@@ -95,7 +95,9 @@ pub(crate) fn run(router: &mut Connection, mut command: Document) -> anyhow::Res
     router.read_exact(&mut [0; PREFIX_BYTES])?;
     let reply = Document::from_reader(router)?;
     match reply.get_str("errmsg") {
-        Ok(message) if reply.get_str("codeName").is_ok_and(|name| name == "HostUnreachable") => bail!("{message}"),
+        Ok(message) if matches!(reply.get_str("codeName"), Ok("HostUnreachable" | "ShutdownInProgress")) => {
+            bail!("{message}")
+        }
         Ok(message) => Err(Refused(message.to_owned()).into()),
         Err(_) => Ok(reply),
     }

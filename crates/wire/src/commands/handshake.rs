@@ -11,6 +11,7 @@ use crate::activity::lock;
 use crate::call::{BATCH_WRITES_MAX, Call};
 use crate::compression::Compressor;
 use crate::frame::MESSAGE_BYTES_MAX;
+use crate::leaving::{self, Leaving};
 use crate::writer::Writer;
 
 /// MongoDB 8.0's: the first with `bulkWrite`. A higher one would only make drivers ask for features that we lack.
@@ -22,13 +23,15 @@ const LEAVING_PAUSE_MS: u64 = 200;
 
 /// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
-    if let Some(name) = call.arguments.optional("client")?.and_then(application_name) {
+    let client = call.arguments.optional("client")?;
+    if let Some(name) = client.and_then(application_name) {
         *lock(&call.connection.tracker.activity.application) = Some(name);
     }
     let mut process_id = [0; 12];
     process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());
     let process_id = ObjectId::from_bytes(process_id);
     await_change(call, process_id).await?;
+    leaving::steer(call, client).await;
 
     let session_minutes = call.worker().router().config().session_idle_limit.as_secs() / 60;
     let description = rawdoc! {
@@ -79,8 +82,7 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
             call.streams = true;
             if call.is_repeat || version.get_object_id("processId").is_ok_and(|known| known == process_id) {
                 // A driver acts on its timings only when its monitor hears something.
-                let millis =
-                    if call.connection.host.shared.leaving.is_set() { LEAVING_PAUSE_MS.min(millis) } else { millis };
+                let millis = if call.router_is(Leaving::Steering) { LEAVING_PAUSE_MS.min(millis) } else { millis };
                 wait = Duration::from_millis(millis).max(STREAM_PAUSE_MIN);
             }
         }
