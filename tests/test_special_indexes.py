@@ -246,6 +246,14 @@ def test_words_are_parted_at_a_middle_dot_and_a_soft_hyphen(db):
         assert set(ids(db.ships.find(search(f"cargo -{word}")))) == names.keys() - {word}
 
 
+def test_a_byte_order_mark_is_no_part_of_a_word(db):
+    db.claims.create_index([("note", "text")])
+    db.claims.insert_many({"_id": id, "note": it} for id, it in enumerate(["crates\ufeff", "cra\ufefftes", "crate", "\ufeffthe \ufeff"]))
+    for is_exact in (False, True):
+        for word, found in [("crates", [0, 1, 2]), ("crates\ufeff", [0, 1, 2]), ("the\ufeff \ufeff", [])]:
+            assert sorted(ids(db.claims.find({"$text": {"$search": word, "$diacriticSensitive": is_exact}}))) == found
+
+
 def test_the_language_of_a_subdocument_with_nothing_indexed_is_not_read(db):
     db.claims.create_index([("note", "text")])
     foreign = {"language": "pl", "text": "skrzynia"}

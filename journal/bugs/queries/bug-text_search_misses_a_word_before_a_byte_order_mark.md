@@ -1,6 +1,6 @@
 # A text search misses a word before a byte order mark
 
-*2027-01-09 · queries · open*
+*2027-01-09 · queries · fixed*
 
 **Found by** the independent check of the fixes to queries, 2027-01-09.
 
@@ -8,6 +8,7 @@
 
 **Cause.** Text/words.rs drops the mark after stemming and stop words; MongoDB does so before.
 
-**Fix.** None has been tried yet.
+**Fix.** `words` drops the mark as it parts the text, even for a search that heeds diacritics. A phrase keeps it. MongoDB 8.3 does both.
+That changes the keys of the second version, which no release has made. The first version's are as they were.
 
-**Test.** [The script](../../../tests/bugs/text_search_misses_a_word_before_a_byte_order_mark.py), as an expected failure.
+**Test.** `test_a_byte_order_mark_is_no_part_of_a_word`.

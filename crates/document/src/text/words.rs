@@ -20,7 +20,7 @@ pub(super) struct Sensitivity {
 }
 
 pub(super) struct Word<'a> {
-    written: &'a str,
+    written: Cow<'a, str>,
     language: Language,
 }
 
@@ -31,8 +31,10 @@ const STEM_WORK: usize = 400;
 const LOOKUP_WORK: usize = 40;
 /// Unicode's hyphens that are no dashes, and two signs that it once called terminal. MongoDB parts words at them.
 const MORE_DELIMITERS: [char; 5] = ['\u{ad}', '\u{30fb}', '\u{ff65}', '\u{836}', '\u{166d}'];
-/// The byte order mark, and an accent that decomposes to ASCII. MongoDB drops them.
-const MORE_DIACRITICS: [char; 2] = ['\u{feff}', '\u{1fef}'];
+/// An accent that decomposes to ASCII. MongoDB drops it with the others.
+const VARIA: char = '\u{1fef}';
+/// It is no part of a word, even for a search that heeds diacritics.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 pub(super) fn words(text: &str, language: Language) -> impl Iterator<Item = Word<'_>> {
     static ASCII: LazyLock<[bool; 128]> =
@@ -43,6 +45,9 @@ pub(super) fn words(text: &str, language: Language) -> impl Iterator<Item = Word
     let parts_words =
         move |it| is_delimiter(it) || language.version != KeyVersion::First && MORE_DELIMITERS.contains(&it);
     let parts = text.split(move |it: char| ascii.get(it as usize).copied().unwrap_or_else(|| parts_words(it)));
+    let has_marks = language.version != KeyVersion::First && text.contains(BYTE_ORDER_MARK);
+    let parts =
+        parts.map(move |part| if has_marks { part.replace(BYTE_ORDER_MARK, "").into() } else { Cow::from(part) });
     parts.filter(|part| !part.is_empty()).inspect(|_| work::charge(16)).map(move |written| Word { written, language })
 }
 
@@ -50,16 +55,16 @@ impl Word<'_> {
     /// Unless it is a stop word.
     pub(super) fn counts(&self) -> bool {
         work::charge(work::STEP_WORK);
-        !self.language.is_stop_word(&lowered(self.written, self.language))
+        !self.language.is_stop_word(&lowered(&self.written, self.language))
     }
 
     pub(super) fn term(&self, heeded: Sensitivity) -> Cow<'_, str> {
         if self.written.len() > STEMMED_BYTES_MAX {
-            return heeded.fold(self.written, self.language);
+            return heeded.fold(&self.written, self.language);
         }
         // A stemmer copies the word for each letter that it marks.
         work::charge(STEM_WORK + self.written.len() * (LOOKUP_WORK + self.written.len() / 16));
-        let stem = match if heeded.case { self.written.into() } else { lowered(self.written, self.language) } {
+        let stem = match if heeded.case { Cow::from(&*self.written) } else { lowered(&self.written, self.language) } {
             Cow::Borrowed(word) => self.language.stem(word),
             Cow::Owned(word) => self.language.stem(&word).into_owned().into(),
         };
@@ -110,7 +115,7 @@ fn without_diacritics(text: Cow<'_, str>, language: Language) -> Cow<'_, str> {
     }
     work::charge(LOOKUP_WORK * text.len());
     let (apart, together) = (DecomposingNormalizer::new_nfd(), ComposingNormalizer::new_nfc());
-    let kept = text.chars().filter(|it| language.version == KeyVersion::First || !MORE_DIACRITICS.contains(it));
+    let kept = text.chars().filter(|it| language.version == KeyVersion::First || *it != VARIA);
     together
         .normalize_iter(apart.normalize_iter(kept).filter(|it| it.is_ascii() || !Diacritic::for_char(*it)))
         .collect()
