@@ -1,6 +1,6 @@
 //! The cells that an index files places under. Each has four children, and the ids of a cell's descendants are one range.
 //!
-//! Invariant: if two things share a point, then one's covering has a cell that is, or holds, a cell of the other's.
+//! Invariant: if a query's shape intersects a stored one, then one's covering has a cell that is, or holds, a cell of the other's.
 //! Stored keys come from `cover`, so what it gives for a place must never change.
 
 use std::collections::VecDeque;
@@ -54,7 +54,7 @@ impl Grid {
     }
 
     pub(super) fn around_shapes(self, shapes: &Shapes) -> Option<Cells> {
-        (self == Self::Sphere).then(|| self.cover(SOUGHT_CELLS_MAX, |cell| shapes.touches(&cell.into())))
+        (self == Self::Sphere).then(|| self.cover(SOUGHT_CELLS_MAX, |cell| shapes.is_near(&cell.into())))
     }
 
     pub(super) fn around_rectangle(self, rectangle: Rectangle) -> Option<Cells> {

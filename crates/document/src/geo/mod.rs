@@ -11,6 +11,7 @@ mod plane;
 mod polygon;
 mod region;
 mod sphere;
+mod vicinity;
 
 pub(crate) use self::{
     cells::{Cells, Grid},

@@ -201,7 +201,7 @@ impl Probe {
     }
 
     /// 1 for its left, -1 for its right, and 0 if rounding leaves that in doubt.
-    fn side(&self, point: Point) -> i8 {
+    pub(super) fn side(&self, point: Point) -> i8 {
         let (height, error) = (self.normal.dot(point.0), self.error.dot(point.0.abs()) + 1e-290);
         i8::from(height > error) - i8::from(height < -error)
     }

@@ -2,6 +2,8 @@
 //!
 //! As in MongoDB, a point stands for the smallest cell that holds it, about a centimetre wide. So one on an edge touches that edge.
 
+use std::cell::LazyCell;
+
 use s2rst::s2::{Cell, Point, Region};
 use smallvec::SmallVec;
 
@@ -10,6 +12,7 @@ use super::{
     outline::Outline,
     path::{EDGE_WORK, Path},
     polygon::Polygon,
+    vicinity::Vicinity,
 };
 use crate::{Result, work};
 
@@ -45,8 +48,17 @@ impl Shapes {
         self.polygons.extend(other.polygons);
     }
 
+    /// Whether it may intersect something in the cell.
+    pub(super) fn is_near(&self, cell: &Cell) -> bool {
+        work::charge(POINT_WORK + EDGE_WORK * self.points.len());
+        let vicinity = LazyCell::new(|| Vicinity::of(cell));
+        self.points.iter().any(|point| Region::contains_point(cell, point))
+            || self.lines.iter().any(|line| vicinity.meets_line(line))
+            || self.polygons.iter().any(|polygon| vicinity.meets_polygon(polygon))
+    }
+
     /// It errs towards yes.
-    pub(super) fn touches(&self, cell: &Cell) -> bool {
+    fn touches(&self, cell: &Cell) -> bool {
         work::charge(POINT_WORK + EDGE_WORK * self.points.len());
         self.points.iter().any(|point| Region::contains_point(cell, point))
             || self.lines.iter().any(|line| line.touches(cell))
