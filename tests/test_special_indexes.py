@@ -254,6 +254,14 @@ def test_a_byte_order_mark_is_no_part_of_a_word(db):
             assert sorted(ids(db.claims.find({"$text": {"$search": word, "$diacriticSensitive": is_exact}}))) == found
 
 
+def test_a_union_after_documents_keeps_its_scores(db):
+    db.claims.create_index([("note", "text")])
+    db.claims.insert_many([{"_id": 1, "note": "crate"}, {"_id": 2, "note": "box"}])
+    inner = {"$unionWith": {"coll": "claims", "pipeline": [{"$match": search("box")}]}}
+    stages = [{"$match": search("crate")}, {"$unionWith": {"pipeline": [{"$documents": [{"_id": 3}]}, inner]}}, {"$project": {"score": SCORE}}]
+    assert list(db.claims.aggregate(stages)) == [{"_id": 1, "score": 1.1}, {"_id": 3}, {"_id": 2, "score": 1.1}]
+
+
 def test_the_language_of_a_subdocument_with_nothing_indexed_is_not_read(db):
     db.claims.create_index([("note", "text")])
     foreign = {"language": "pl", "text": "skrzynia"}

@@ -1,6 +1,6 @@
 # A union after `$documents`, within another union, loses its scores
 
-*2027-01-09 · queries · open*
+*2027-01-09 · queries · fixed*
 
 **Found by** the independent check of the fixes to queries, 2027-01-09.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Pipeline::on_collection` drops `kept` when it returns for given documents.
 
-**Fix.** None has been tried yet.
+**Fix.** Stages on given documents are rewritten as those on a collection with no search are (`rewrite_unmeasured`).
 
-**Test.** [The script](../../../tests/bugs/union_after_documents_loses_its_scores.py), as an expected failure.
+**Test.** `test_a_union_after_documents_keeps_its_scores`.

@@ -123,8 +123,7 @@ impl Lookup {
         let view = view.filter(|_| names_metadata(unbound.view().bytes));
         let specs = &[&stages::split(view.map_or(Value::EMPTY_ARRAY, |view| Value::from(&*view.1)))?, specs].concat();
         let measured = measured::rewrite(specs, &[], true)?;
-        let measured = measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
-        stages::parse(measured.as_deref().unwrap_or(specs), &lookup.context)?;
+        stages::parse(&measured::or_written(&measured, specs), &lookup.context)?;
         if measured::needs_index(specs) {
             (lookup.key, lookup.batch_ceiling) = (None, 1);
         }

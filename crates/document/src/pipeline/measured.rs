@@ -24,10 +24,7 @@ pub(super) fn rewrite(specs: &[Spec], kept: &[Measure], is_trial: bool) -> Resul
     let (filter, outputs) = match specs.first().filter(|first| may_need_index(first)) {
         Some(&("$geoNear", operand)) => geo_near(operand, is_trial)?,
         Some(&(_, filter)) => (filter.into(), Vec::new()),
-        None if !kept.is_empty() && specs.iter().any(|(name, _)| *name == "$unionWith") => {
-            return carry(&mut Rewriter::default(), specs, 0, kept).map(Some);
-        }
-        None => return Ok(None),
+        None => return rewrite_unmeasured(specs, kept),
     };
     let (mut rewriter, mut rest) = (Rewriter::of(crate::trusted(filter.view().bytes))?, specs[1..].to_vec());
     let order = (specs[0].0 == "$geoNear").then(|| rewriter.nearest_first());
@@ -46,6 +43,19 @@ pub(super) fn rewrite(specs: &[Spec], kept: &[Measure], is_trial: bool) -> Resul
     let mut stages = carry(&mut rewriter, &rest, readers, kept)?;
     stages.insert(0, ValueBuf::document([("$match", rewriter.measuring(filter.view())?.view())]));
     Ok(Some(stages))
+}
+
+/// As `rewrite`, for stages whose input has no measures. A union among them may bring some.
+pub(super) fn rewrite_unmeasured(specs: &[Spec], kept: &[Measure]) -> Result<Option<Stages>> {
+    let may_gain = !kept.is_empty() && specs.iter().any(|(name, _)| *name == "$unionWith");
+    may_gain.then(|| carry(&mut Rewriter::default(), specs, 0, kept)).transpose()
+}
+
+/// What `rewrite` made, or else what it was given.
+pub(super) fn or_written<'a>(rewritten: &'a Option<Stages>, written: &[Spec<'a>]) -> Vec<Spec<'a>> {
+    rewritten
+        .as_ref()
+        .map_or_else(|| written.to_vec(), |it| it.iter().flat_map(|stage| stage.view().fields()).collect())
 }
 
 /// Of a first stage. It errs towards yes.

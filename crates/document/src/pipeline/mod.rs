@@ -232,13 +232,13 @@ impl Pipeline {
             };
             if let Some((documents, specs)) = given {
                 let bytes: usize = documents.iter().map(|document| document.as_bytes().len() + ENTRY_BYTES).sum();
+                let measured = measured::rewrite_unmeasured(specs, &kept)?;
+                let specs = &measured::or_written(&measured, specs);
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
             let measured = measured::rewrite(specs, &kept, false)?;
-            let measured =
-                measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
-            let specs = measured.as_deref().unwrap_or(specs);
+            let specs = &measured::or_written(&measured, specs)[..];
             let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
             // Parsing them again must not be what makes them too much work.
