@@ -221,6 +221,18 @@ def test_a_joins_variable_serves_where_a_constant_is_due(db):
     assert db.orders.aggregate([{"$lookup": join}]).next()["lines"] == [{"_id": id, "first": [1]} for id in (1, 9)]
 
 
+@pytest.mark.parametrize(("malformed", "code"), [({"$limt": 1}, 40324), ({"$set": {"a": "$$unknown"}}, 17276)])
+def test_a_malformed_stage_beside_a_joins_variable_is_refused_though_no_document_comes(db, malformed, code):
+    inner = [{"$set": {"order": "$$order"}}, malformed]
+    for stage in [
+        {"$lookup": {"from": "crates", "as": "crates", "pipeline": inner}},
+        {"$facet": {"all": inner}},
+        {"$unionWith": {"pipeline": [{"$documents": "$$order"}, *inner]}},
+    ]:
+        with fails(code):
+            db.orders.aggregate([{"$lookup": {"from": "lines", "let": {"order": "$_id"}, "pipeline": [stage], "as": "lines"}}])
+
+
 def test_merge_inserts_names_that_are_no_paths(db):
     documents = [{"_id": 1, "Invoice No.": 1}, {"_id": 2, "": 1}, {"_id": 3, "a": 1, "a.b": 1}]
     db.imported.insert_many(documents)

@@ -59,8 +59,6 @@ struct Waiting {
     values: Option<Vec<ValueBuf>>,
 }
 
-/// Stages that may evaluate an operand as they are parsed. One that uses the join's variables cannot be until those have values.
-const NEED_CONSTANTS: [&str; 5] = ["$bucket", "$facet", "$lookup", "$setWindowFields", "$unionWith"];
 const BATCH_BYTES_MAX: usize = 2 << 20;
 
 impl Lookup {
@@ -114,16 +112,16 @@ impl Lookup {
         };
         // A bad pipeline is an error even if no document comes.
         let unbound = lookup.definitions.evaluate(None)?.bind_pipeline(lookup.pipeline.view())?;
-        let is_checkable =
-            |(bound, written): &(stages::Spec, _)| bound == written || !NEED_CONSTANTS.contains(&bound.0);
-        let pairs = stages::split(unbound.view())?.into_iter().zip(specs).skip(usize::from(lookup.from.is_none()));
-        let specs = &Vec::from_iter(pairs.filter(is_checkable).map(|(bound, _)| bound))[..];
+        let trial = Context { is_trial: true, ..lookup.context.clone() };
+        let specs = stages::split(unbound.view())?;
+        let (given, specs) = specs.split_at(usize::from(lookup.from.is_none()));
+        given.iter().try_for_each(|&(_, list)| stages::documents(list, &trial).map(drop))?;
         // A view's stages come first, and may be the search whose measures these read.
         let view = lookup.from.as_ref().and_then(|from| context.environment.views.get(from));
         let view = view.filter(|_| names_metadata(unbound.view().bytes));
         let specs = &[&stages::split(view.map_or(Value::EMPTY_ARRAY, |view| Value::from(&*view.1)))?, specs].concat();
         let measured = measured::rewrite(specs, &[], true)?;
-        stages::parse(&measured::or_written(&measured, specs), &lookup.context)?;
+        stages::parse(&measured::or_written(&measured, specs), &trial)?;
         if measured::needs_index(specs) {
             (lookup.key, lookup.batch_ceiling) = (None, 1);
         }

@@ -140,6 +140,8 @@ enum Input {
 struct Context {
     environment: Arc<Environment>,
     depth: usize,
+    /// They are only being checked, for a join whose variables have no values yet.
+    is_trial: bool,
 }
 
 const STAGES_MAX: usize = 1000;
@@ -151,7 +153,7 @@ impl Pipeline {
     /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
     pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
         environment.collation.bounded(|| {
-            let context = Context { environment: Arc::new(environment), depth: 0 };
+            let context = Context::outermost(environment);
             let seeded = context.seeded(stages.into())?;
             let mut specs = stages::split(seeded.as_ref().map_or(stages.into(), ValueBuf::view))?;
             let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));
@@ -225,7 +227,9 @@ impl Pipeline {
             }
             let (specs, kept) = measured::split_kept(specs);
             let given = match (namespace, specs) {
-                (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
+                (None, [("$documents", operand), rest @ ..]) => {
+                    Some((Arc::new(stages::documents(*operand, context)?), rest))
+                }
                 _ => namespace
                     .and_then(|namespace| context.environment.given.get(namespace))
                     .map(|it| (it.clone(), specs)),
@@ -237,7 +241,7 @@ impl Pipeline {
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
-            let measured = measured::rewrite(specs, &kept, false)?;
+            let measured = measured::rewrite(specs, &kept, context.is_trial)?;
             let specs = &measured::or_written(&measured, specs)[..];
             let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
@@ -312,13 +316,17 @@ impl Pipeline {
 }
 
 impl Context {
+    fn outermost(environment: Environment) -> Self {
+        Self { environment: Arc::new(environment), depth: 0, is_trial: false }
+    }
+
     fn nested(&self) -> Result<Self> {
         ensure!(
             self.depth < NESTING_MAX,
             232,
             "Maximum number of nested sub-pipelines exceeded. Limit is {NESTING_MAX}."
         );
-        Ok(Self { environment: self.environment.clone(), depth: self.depth + 1 })
+        Ok(Self { depth: self.depth + 1, ..self.clone() })
     }
 
     fn next_seed(&self) -> u64 {

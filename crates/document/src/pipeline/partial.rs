@@ -4,7 +4,7 @@
 //! it hands a page over untouched if a document costs too much. So it does if one fails, for a later `$limit` might
 //! have spared the pipeline that error.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use bson::{RawDocument, RawDocumentBuf};
 use bytes::Bytes;
@@ -53,7 +53,7 @@ impl Partial {
     /// From `Source::partial`.
     pub fn parse(partial: &RawDocument) -> Result<Self> {
         let collation = Collation::of_filter(partial).unwrap_or_default();
-        let context = Context { environment: Arc::new(Environment { collation, ..Environment::default() }), depth: 0 };
+        let context = Context::outermost(Environment { collation, ..Environment::default() });
         let specs = stages::split(Value::from(partial).get("stages"))?;
         let mut stages = collation.apply(|| stages::parse(&specs, &context))?;
         let paths = paths_read(&stages).filter(|paths| paths.len() <= PATHS_MAX);

@@ -65,7 +65,7 @@ impl Reshape {
             Some(stage) => Ok(stage),
             None => {
                 if !matches!(name, "$out" | "$merge") {
-                    stages::parse(&[(name, operand)], &Context { environment: Default::default(), depth: 0 })?;
+                    stages::parse(&[(name, operand)], &Context::outermost(Default::default()))?;
                 }
                 bail!(InvalidOptions, "{name} is not allowed to be used within an update")
             }

@@ -137,8 +137,12 @@ pub(super) fn forbid(specs: &[Spec], names: &[&str], owner: &str, code: i32) -> 
 }
 
 /// What `$documents` lists.
-pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
-    let list = Expression::parse(operand)?.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None))?;
+pub(super) fn documents(operand: Value, context: &Context) -> Result<Vec<RawDocumentBuf>> {
+    let list = Expression::parse(operand)?;
+    if context.is_trial {
+        return Ok(Vec::new());
+    }
+    let list = list.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None))?;
     ensure!(list.view().is_array(), 5858203, "$documents expects an array, but found {list}");
     let document = |item: Value| item.document().map(ToOwned::to_owned);
     let documents: Option<_> = list.view().items().map(document).collect();

@@ -54,7 +54,7 @@ enum Key {
 const PARSING: i32 = Code::FailedToParse.0;
 
 impl Function {
-    pub(super) fn parse(spec: Value, sort: Option<&Sort>) -> Result<Self> {
+    pub(super) fn parse(spec: Value, sort: Option<&Sort>, is_trial: bool) -> Result<Self> {
         let mut operators = spec.fields().filter(|(name, _)| *name != "window");
         let (true, Some((name, operand)), None) = (spec.is_document(), operators.next(), operators.next()) else {
             bail!(FailedToParse, "an output must be an object with one window function and perhaps a 'window': {spec}")
@@ -74,7 +74,7 @@ impl Function {
                 ensure!(name == "$locf" || sorted_by > 0, FailedToParse, "{name} needs a 'sortBy'");
                 Self::without_window(name, operand)?
             }
-            _ => Self { bounds: Bounds::parse(window, sort)?, ..Self::with_window(name, operand)? },
+            _ => Self { bounds: Bounds::parse(window, sort)?, ..Self::with_window(name, operand, is_trial)? },
         };
         let is_calculus = matches!(name, "$derivative" | "$integral");
         ensure!(!is_calculus || sorted_by == 1, FailedToParse, "{name} needs a 'sortBy' of one field");
@@ -139,7 +139,7 @@ impl Function {
         }
     }
 
-    fn with_window(name: &str, operand: Value) -> Result<Self> {
+    fn with_window(name: &str, operand: Value, is_trial: bool) -> Result<Self> {
         let spread = Spread { is_covariance: name.starts_with("$cov"), is_of_sample: name.ends_with("Samp") };
         let (input, method, key) = match name {
             "$count" => {
@@ -181,7 +181,7 @@ impl Function {
                 )
             }
             "$firstN" | "$lastN" | "$minN" | "$maxN" | "$top" | "$bottom" | "$topN" | "$bottomN" => {
-                return Self::selection(name, Selection::parse(name, operand)?);
+                return Self::selection(name, Selection::parse(name, operand)?, is_trial);
             }
             "$concatArrays" | "$setUnion" | "$minMaxScaler" => {
                 return Err(Error::unsupported(format_args!("the {name} window function")));
@@ -191,9 +191,10 @@ impl Function {
         Ok(Self::new(Expression::parse(input)?, method, key))
     }
 
-    fn selection(name: &str, Selection { input, sort, count }: Selection) -> Result<Self> {
+    fn selection(name: &str, Selection { input, sort, count }: Selection, is_trial: bool) -> Result<Self> {
         let constant = |count: Expression| {
-            let count = count.constant()?.ok_or_else(|| error!(5787902, "{name}'s 'n' must be a constant"))?;
+            let count = count.constant()?.or_else(|| is_trial.then(|| 1.into()));
+            let count = count.ok_or_else(|| error!(5787902, "{name}'s 'n' must be a constant"))?;
             crate::expression::positive_count(count.view())
         };
         let count = count.map(constant).transpose()?;

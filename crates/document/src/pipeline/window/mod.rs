@@ -124,7 +124,7 @@ impl Windows {
                 6307900,
                 "$setWindowFields' output '{path}' conflicts with another"
             );
-            outputs.push((path.to_owned(), Function::parse(spec, sort.as_ref())?));
+            outputs.push((path.to_owned(), Function::parse(spec, sort.as_ref(), context.is_trial)?));
         }
         let resources = context.environment.resources.clone();
         let sorter = (partition_by.is_some() || sort.is_some()).then(|| Sorter::new(None, &resources));
