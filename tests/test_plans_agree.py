@@ -100,6 +100,27 @@ def test_a_snapshots_nearest_places_are_never_those_of_another_field(client, db,
 
 
 @pytest.mark.waybill_only
+@pytest.mark.parametrize("change", ["another is dropped", "it is hidden and shown"])
+def test_a_search_of_places_outlives_a_change_that_leaves_its_meaning(client, db, change):
+    db.trips.insert_many({"_id": n, "from": [1, 1], "to": [n / 1000, 0], "note": "x" * 500} for n in range(3000))
+    db.trips.create_index([("to", "2dsphere")])
+    near = {"near": [0, 0], "spherical": True, "distanceField": "d"}
+    if change == "another is dropped":
+        db.trips.create_index([("from", "2d")])
+        near["key"] = "to"
+    with client.start_session(snapshot=True) as session:
+        cursors = [db.trips.find({"to": {"$geoWithin": {"$centerSphere": [[0, 0], 0.5]}}}), db.trips.aggregate([{"$geoNear": near}])]
+        assert all(map(next, cursors)) and db.trips.find_one(session=session)
+        if change == "another is dropped":
+            db.trips.drop_index("from_2d")
+        else:
+            for hidden in (True, False):
+                db.command("collMod", "trips", index={"name": "to_2dsphere", "hidden": hidden})
+        cursors.append(db.trips.aggregate([{"$geoNear": near}, {"$skip": 1}], session=session))
+        assert [len(list(cursor)) for cursor in cursors] == [2999] * 3
+
+
+@pytest.mark.waybill_only
 def test_a_snapshot_keeps_its_indexes_when_a_range_moves_to_a_group_that_builds_them_later(client, db):
     pallets = shard(db.pallets, {"k": 1})
     pallets.insert_many({"_id": k, "k": k, "title": "crate"} for k in range(3))

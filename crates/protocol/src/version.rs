@@ -42,6 +42,8 @@ impl VersionGate {
     pub const SUPPLIED_UPSERTS: Self = Self(31);
     /// An index may be made unique where it stands, by way of a trial.
     pub const CONVERSIONS_IN_PLACE: Self = Self(31);
+    /// A row says since when a `$geoNear` with no `key` may go by an index.
+    pub const INDEX_PROMOTIONS: Self = Self(31);
     /// New text and wildcard indexes have `KeyVersion::Second`.
     pub const SECOND_KEYS: Self = Self(31);
     /// Every router registers in the catalog before it commits anything.

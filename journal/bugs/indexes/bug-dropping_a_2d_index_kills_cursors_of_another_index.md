@@ -1,6 +1,6 @@
 # Dropping a `2d` index kills the cursors of another geospatial index
 
-*2027-01-09 · indexes · open*
+*2027-01-09 · indexes · fixed*
 
 **Found by** the independent check of the fixes to queries, 2027-01-09. It is a regression of a fix since 0.3.0.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `redefine` (shard/src/serve/define.rs) resets `Build::Ready(now)` for each index that `promotes` names; every search goes by that, not only a $geoNear without `key`.
 
-**Fix.** None has been tried yet.
+**Fix.** The time of such a promotion is kept apart from the build's, in a row of its own, and only a `$geoNear` with no `key` goes by it.
+An index that is shown again is promoted only if another could have stood in for it. Keeping the time in memory alone was weighed: after an election it would either be lost, and give wrong answers, or fail every such cursor.
 
-**Test.** [The script](../../../tests/bugs/dropping_a_2d_index_kills_cursors_of_another_index.py), as an expected failure.
+**Cost.** The row needs format 31 (`INDEX_PROMOTIONS`). Until an upgrade is finalised, a promotion still fails the index's other cursors.
+
+**Test.** `test_a_search_of_places_outlives_a_change_that_leaves_its_meaning`.

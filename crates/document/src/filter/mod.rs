@@ -82,6 +82,11 @@ impl Filter {
         self.specials.as_ref().is_some_and(|specials| specials.text.is_some() || specials.near.is_some())
     }
 
+    /// Whether it is a `$geoNear` with no `key`, which takes its field from an index.
+    pub fn is_keyless(&self) -> bool {
+        self.specials.as_ref().and_then(|specials| specials.near.as_ref()).is_some_and(|near| !near.names_path)
+    }
+
     /// Fails if it `needs_index`, and has not been given one.
     pub fn check_indexed(&self) -> Result<()> {
         self.specials.as_ref().map_or(Ok(()), |specials| specials.check_indexed())

@@ -9,6 +9,7 @@ use crate::{Code, Error, Result, filter::each_reached, value::Value, value::Valu
 pub(crate) struct Near {
     /// Empty while it is left to the collection's only index to say.
     pub path: Box<str>,
+    pub names_path: bool,
     centre: Centre,
     pub min: f64,
     pub max: f64,
@@ -87,6 +88,7 @@ impl Near {
         let unindexed = Some(Error::new(Code(291), "unable to find index for $geoNear query"));
         Ok(Self {
             path: path.into(),
+            names_path: !path.is_empty(),
             centre,
             min: 0.0,
             max: f64::INFINITY,

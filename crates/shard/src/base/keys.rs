@@ -28,6 +28,7 @@
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
 //!            i, collection, index, 0                  what its fields have held; see `Contents`. Format 29 wrote none
+//!            i, collection, index, 1                  since when a `$geoNear` with no `key` may go by it
 //!            j, collection                            a copy of its entry in the catalog
 //!            k, collection, generation                what an index shard knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
@@ -269,6 +270,10 @@ pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn index_state(collection: CollectionId, index: IndexId) -> Vec<u8> {
     [b"i".as_slice(), &index_prefix(collection, index)].concat()
+}
+
+pub(crate) fn index_promotion(collection: CollectionId, index: IndexId) -> Vec<u8> {
+    [&index_state(collection, index)[..], &[1]].concat()
 }
 
 pub(crate) fn index_contents(collection: CollectionId, index: IndexId) -> Vec<u8> {

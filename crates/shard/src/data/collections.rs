@@ -65,6 +65,8 @@ pub(crate) struct Index {
     pub(crate) contents: Option<Arc<Contents>>,
     /// `collMod` may have made it unique, so a snapshot from before this may have duplicates. It is not stored.
     pub(crate) unique_since: Timestamp,
+    /// When a definition last did what `CollectionState::promotes` says.
+    pub(crate) promoted_at: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +112,14 @@ impl CollectionState {
         let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
             let spec = IndexSpec::stored(&index.spec, filters)?.into();
-            Ok(Index { id: index.id, spec, state, contents: None, unique_since: Timestamp::MAX })
+            Ok(Index {
+                id: index.id,
+                spec,
+                state,
+                contents: None,
+                unique_since: Timestamp::MAX,
+                promoted_at: Timestamp::ZERO,
+            })
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
@@ -141,6 +150,11 @@ impl CollectionState {
         for index in &mut state.indexes {
             let row = store.get(Table::Records, &keys::index_contents(state.definition.id, index.id))?;
             index.contents = row.as_deref().map(decode_row).transpose()?.map(Arc::new);
+            if index.spec.is_geospatial()
+                && let Some(row) = store.get(Table::Records, &keys::index_promotion(state.definition.id, index.id))?
+            {
+                index.promoted_at = decode_row(&row)?;
+            }
         }
         if let Some(orphan_ranges) = store.get(Table::Records, &keys::orphan_ranges(state.id()))? {
             state.orphan_ranges = decode_row(&orphan_ranges)?;
@@ -357,6 +371,9 @@ impl Collections {
         for gone in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
             save_contents(log, id, gone.id, None);
+            if gone.promoted_at > Timestamp::ZERO {
+                log.delete_record(keys::index_promotion(id, gone.id));
+            }
         }
         if state.definition.dropped {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
@@ -366,6 +383,9 @@ impl Collections {
         for new in state.indexes.iter().filter(|index| held.as_ref().is_none_or(|it| it.index(index.id).is_none())) {
             log.append_record(&keys::index_state(id, new.id), &new.state);
             save_contents(log, id, new.id, new.contents.as_deref());
+        }
+        for index in state.indexes.iter().filter(|index| index.promoted_at > Timestamp::ZERO) {
+            log.append_record(&keys::index_promotion(id, index.id), &index.promoted_at);
         }
         log.append_record(&keys::collection(id), &state.definition);
         (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), log.latest());

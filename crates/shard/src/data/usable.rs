@@ -14,7 +14,7 @@ use crate::data::collections::{Build, CollectionState, Index};
 impl CollectionState {
     /// The time by which an index must have been ready. Any will do for a group that owned nothing, and so shows nothing.
     pub(super) fn time_for_indexes(&self, time: Timestamp) -> Timestamp {
-        let has_later = self.indexes.iter().any(|index| !index.is_ready_at(time) && index.is_ready_at(Timestamp::MAX));
+        let has_later = !self.indexes.iter().all(|index| index.was_as_now(time));
         let owned_nothing = |group| has_later && !self.definition.ownership.included_at(group, time);
         if self.orphan_ranges.group().is_some_and(owned_nothing) { Timestamp::MAX } else { time }
     }
@@ -41,13 +41,15 @@ impl CollectionState {
         time: Timestamp,
         is_resumed: bool,
     ) -> Result<Arc<Filter>, Error> {
-        let filter = if filter.needs_index() { self.bind(source, time, is_resumed)?.into() } else { filter };
+        let filter = if filter.needs_index() { self.bind(&filter, source, time, is_resumed)?.into() } else { filter };
         Ok(if self.cap.is_some() { Arc::unwrap_or_clone(filter).hiding_positions().into() } else { filter })
     }
 
-    fn bind(&self, source: &[u8], time: Timestamp, is_resumed: bool) -> Result<Filter, Error> {
+    fn bind(&self, filter: &Filter, source: &[u8], time: Timestamp, is_resumed: bool) -> Result<Filter, Error> {
         let bind = |time, takes_hidden: bool| {
-            let is_usable = |index: &&Index| index.is_ready_at(time) && (takes_hidden || !index.spec.is_hidden());
+            let is_usable = |index: &&Index| {
+                index.serves_since(filter, time).is_some() && (takes_hidden || !index.spec.is_hidden())
+            };
             Filter::with_indexes(trusted(source), self.indexes.iter().filter(is_usable).map(|index| &*index.spec))
         };
         let time = self.time_for_indexes(time);
@@ -67,23 +69,35 @@ impl CollectionState {
     /// Since when the filter had meant what it does at `time`.
     pub(crate) fn bound_as_of(&self, filter: &Filter, time: Timestamp) -> Timestamp {
         let sources = self.indexes.iter().filter(|index| filter.depends_on(&index.spec));
-        sources.filter_map(|index| index.ready_as_of(time)).max().unwrap_or_default()
+        sources.filter_map(|index| index.serves_since(filter, time)).max().unwrap_or_default()
     }
 
     /// Whether a `$geoNear` with no `key` may go by this index of the `next` definition, though it went by another field before.
-    /// The index must then count as ready only from now on.
+    /// The index then serves such a search only from now on.
     pub(crate) fn promotes(&self, next: &Self, index: &Index) -> bool {
         let is_shown = |state: &Self, id| state.index(id).is_some_and(|it| !it.spec.is_hidden());
         let was_hidden = !is_shown(self, index.id);
         let was_preferred = |it: &Index| it.spec.outranks(&index.spec) || was_hidden && it.spec.is_geospatial();
         let gives_way = |it: &Index| was_preferred(it) && is_shown(self, it.id) && !is_shown(next, it.id);
+        let has_stand_in = || self.indexes.iter().any(|it| it.spec.is_geospatial() && is_shown(self, it.id));
         index.spec.is_geospatial()
             && self.index(index.id).is_some_and(|held| held.is_ready_at(Timestamp::MAX))
-            && (was_hidden && is_shown(next, index.id) || self.indexes.iter().any(gives_way))
+            && (was_hidden && is_shown(next, index.id) && has_stand_in() || self.indexes.iter().any(gives_way))
     }
 }
 
 impl Index {
+    /// Whether it serves the same searches at `time` as at the end of time.
+    pub(super) fn was_as_now(&self, time: Timestamp) -> bool {
+        self.is_ready_at(time) == self.is_ready_at(Timestamp::MAX) && self.promoted_at <= time
+    }
+
+    /// As `ready_as_of`, for giving this filter its meaning.
+    fn serves_since(&self, filter: &Filter, time: Timestamp) -> Option<Timestamp> {
+        let ready = self.ready_as_of(time)?;
+        Some(if filter.is_keyless() { ready.max(self.promoted_at) } else { ready }).filter(|since| *since <= time)
+    }
+
     /// When it became ready, if it had by `time`.
     pub(super) fn ready_as_of(&self, time: Timestamp) -> Option<Timestamp> {
         match self.state.build {

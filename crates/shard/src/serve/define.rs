@@ -6,16 +6,16 @@ use bytes::Bytes;
 use waybill_document::{Code, KeyPattern};
 use waybill_protocol::{
     AbortReason, Collection, CollectionId, CollectionRef, DefinitionRequest, EntryCopy, Failure, Footprint, IndexId,
-    Install, NameHash, Occupancy, Placement, Probe, Reply, Rule, Survivors, Timestamp, request,
+    Install, NameHash, Occupancy, Placement, Probe, Reply, Rule, Survivors, Timestamp, VersionGate, request,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{Result, fail};
 use crate::base::keys::{self, collection_prefix, prefix_end};
 use crate::base::wait::{Progress, Wait};
-use crate::data::Data;
 use crate::data::collections::{Build, CollectionState, IndexState};
 use crate::data::documents::DocumentScan;
+use crate::data::{Data, version};
 use crate::env::Env;
 use crate::jobs::Jobs;
 use crate::jobs::index_build::PAUSE_MAX;
@@ -55,7 +55,7 @@ pub(super) fn serve_definition(
             Safety::Fresh,
         ),
         DefinitionRequest::DropAllBut(request::DropAllBut(survivors)) => {
-            drop_all_but(env, log, data, txns, waiters, migrations, jobs, survivors)?;
+            drop_all_but(env, log, data, txns, waiters, migrations, jobs, store, survivors)?;
             (Reply::Done, Safety::Logged)
         }
         DefinitionRequest::LastCollection(_) => (Reply::LastCollection(data.collections().last_id()), Safety::Fresh),
@@ -196,7 +196,7 @@ fn install_definition(
             "this group had forgotten giving a range away, and has set its documents aside: read them with `waybill given-up`"
         );
     }
-    redefine(env, log, data, txns, waiters, migrations, jobs, collection.clone())?;
+    redefine(env, log, data, txns, waiters, migrations, jobs, store, collection.clone())?;
     data.sweep_departures(env, log, id, departed);
     Ok(placement(log, collection))
 }
@@ -255,11 +255,12 @@ fn drop_all_but(
     waiters: &mut impl Waiters,
     migrations: &mut Migrations,
     jobs: &mut Jobs,
+    store: &dyn Store,
     survivors: &Survivors,
 ) -> Result<()> {
     let gone = data.collections().all_live().filter(|held| survivors.rules_out(held.id())).take(DROPS_AT_ONCE_MAX);
     for definition in gone.map(|held| held.definition.clone()).collect::<Vec<_>>() {
-        redefine(env, log, data, txns, waiters, migrations, jobs, Collection { dropped: true, ..definition })?;
+        redefine(env, log, data, txns, waiters, migrations, jobs, store, Collection { dropped: true, ..definition })?;
     }
     data.condense_dropped(log, survivors);
     Ok(())
@@ -277,9 +278,11 @@ pub(super) fn redefine(
     waiters: &mut impl Waiters,
     migrations: &mut Migrations,
     jobs: &mut Jobs,
+    store: &dyn Store,
     mut definition: Collection,
 ) -> Result<()> {
     let id = definition.id;
+    let stores_promotions = VersionGate::INDEX_PROMOTIONS.is_open_at(version::of_group(log.view(store))?);
     log.observe(definition.placed_at);
     if definition.dropped {
         definition.indexes.clear();
@@ -309,6 +312,7 @@ pub(super) fn redefine(
     for index in &mut state.indexes {
         index.contents =
             held_index(index.id).map_or_else(|| index.spec.no_contents().map(Into::into), |it| it.contents.clone());
+        index.promoted_at = held_index(index.id).map_or(Timestamp::ZERO, |held| held.promoted_at);
         index.unique_since = match held_index(index.id) {
             Some(held) if held.spec.is_unique() => held.unique_since,
             Some(_) => log.clock(),
@@ -337,8 +341,13 @@ pub(super) fn redefine(
         data.keep_name_for_changes(log, id, txns.prepared().edits_in(id).map(|(edit, _)| edit));
     }
     let is_promoted = |index: &&_| held.as_ref().is_some_and(|held| held.promotes(&state, index));
-    let promoted: Vec<_> = state.indexes.iter().filter(is_promoted).map(|index| index.id).collect();
+    let mut promoted: Vec<_> = state.indexes.iter().filter(is_promoted).map(|index| index.id).collect();
+    if stores_promotions {
+        state.indexes.iter_mut().filter(|it| promoted.contains(&it.id)).for_each(|it| it.promoted_at = log.tick(env));
+        promoted.clear();
+    }
     data.replace_collection(env, log, state);
+    // Format 30 has only this time, which every search goes by.
     for index in promoted {
         let now = log.tick(env);
         data.change_index(log, id, index, |state| state.build = Build::Ready(now));

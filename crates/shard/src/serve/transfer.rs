@@ -169,7 +169,7 @@ fn hand_over(
     log.observe(floor.max(txns.leases().latest_lost_in(next.id)));
     let (mut next, time) = (next.clone(), log.tick(env));
     next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
-    define::redefine(env, log, data, txns, waiters, migrations, jobs, next.clone())?;
+    define::redefine(env, log, data, txns, waiters, migrations, jobs, store, next.clone())?;
     handover::end_handover(env, log, data, ledger, handover, size);
     Ok(Some(define::placement(log, next)))
 }
