@@ -50,6 +50,18 @@ def test_streams_take_turns_at_copying_large_events(small, scans):
         assert int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{router['pid']}/status").read_text())[1]) < 500 << 10
 
 
+def test_a_stream_that_lets_go_of_a_large_event_passes_the_rest_of_its_transaction():
+    with Cluster.running(groups=1, settings={"query_memory_mib": 16}) as cluster, cluster.router(0) as client:
+        scans = client.freight.create_collection("scans")
+        with scans.watch() as stream:
+            opening = stream.resume_token
+        insert_together(scans, [{"_id": -1, "image": bytes(12_000_000)}, *({"_id": key} for key in range(20_000))])
+        for wanted in ([-1], [-1, 15_000]):
+            with scans.watch([{"$match": {"documentKey._id": {"$in": wanted}}}], resume_after=opening, max_await_time_ms=1) as stream:
+                events = [eventually(stream.try_next, "an event") for _ in wanted]
+            assert [(it["documentKey"]["_id"], "lastInTransaction" in it) for it in events] == [(key, key == wanted[-1]) for key in wanted]
+
+
 @pytest.mark.parametrize("are_behind", [False, True])
 def test_idle_streams_let_go_of_events_and_lose_none(small, scans, are_behind):
     with small.router(1) as other, other.freight[scans.name].watch() as stream:

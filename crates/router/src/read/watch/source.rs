@@ -68,6 +68,18 @@ impl EventSource {
         list_bytes + self.events.iter().map(bytes).sum::<usize>() + self.merge.as_ref().map_or(0, Merge::bytes)
     }
 
+    /// Of the next event.
+    pub(super) fn bookmark(&self) -> Bookmark {
+        let unread = || Bookmark { row: self.next.clone(), event: self.first.clone() };
+        self.events.front().map_or_else(unread, |event| Bookmark::of(event))
+    }
+
+    /// Returns to where it was before it was rewound. The batch has read nothing new so far.
+    pub(super) fn skip_to(&mut self, bookmark: Bookmark) {
+        self.rewind(Some(bookmark));
+        self.has_read = false;
+    }
+
     /// Lets go of all that it holds. It will go on from that event, or else from the next.
     pub(super) fn rewind(&mut self, to: Option<Bookmark>) {
         if let Some(Bookmark { row, event }) = to.or_else(|| self.events.front().map(|event| Bookmark::of(event))) {

@@ -33,6 +33,8 @@ pub(in crate::read) struct ChangeStream {
     looked_up: LookedUp,
     output: Output,
     held: Option<Held>,
+    /// The event of a held result that was let go, and how far the pipeline had dropped all those after it.
+    reached: Option<(Position, Bookmark)>,
     ready: VecDeque<(ResumeToken, RawDocumentBuf)>,
     token: ResumeToken,
     /// It was resumed inside a split event, whose rest has yet to be made.
@@ -78,6 +80,7 @@ impl ChangeStream {
             looked_up,
             output,
             held,
+            reached: None,
             ready,
             token,
             end,
@@ -123,8 +126,10 @@ impl ChangeStream {
     }
 
     fn rewind(&mut self) {
-        // A small one stays, or a long transaction of which the pipeline drops the rest might never be passed.
         let large = self.held.take_if(|held| !Loan::default().covers(held.result.as_bytes().len()));
+        if let Some(held) = &large {
+            self.reached = Some((held.token.position.clone(), self.source.bookmark()));
+        }
         self.source.rewind(large.map(|held| held.bookmark));
         self.looked_up = LookedUp::default();
     }
@@ -255,6 +260,11 @@ impl ChangeStream {
         let event = self.source.events.pop_front().expect("the caller found one");
         let looked_up = self.looked_up.take(&event.position);
         self.awaited.take_if(|(awaited, _)| *awaited <= event.position);
+        // Or each batch would begin a long transaction again, and none might reach its end.
+        if let Some((_, reached)) = self.reached.take_if(|(held, _)| *held == event.position) {
+            self.source.skip_to(reached);
+            self.looked_up = LookedUp::default();
+        }
         let token = ResumeToken::after(self.token.cluster, &event.position);
         let end = event.invalidates(&self.source.watched).then(|| token.with(Part::INVALIDATE));
         if *end.as_ref().unwrap_or(&token) <= self.token {
