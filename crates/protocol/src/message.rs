@@ -82,6 +82,13 @@ pub struct RightOfWay {
     pub lasts: Duration,
 }
 
+impl RightOfWay {
+    /// Whether a write may hold up others, after so many lost tries that have taken this long together.
+    pub fn is_due(losses: u32, wasted: Duration) -> bool {
+        losses >= 3 && wasted >= Duration::from_secs(5)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeMessage {
     /// Answers `Ping`, and a request sent to a node that is not primary. A node also sends it on all its links when

@@ -13,8 +13,6 @@ use waybill_protocol::{CollectionId, Instant, RightOfWay, RouterMessage, Timesta
 
 use super::Writes;
 
-/// It holds up others only after this many lost tries, which have taken this long together.
-const LOSSES_BORNE: (u32, Duration) = (3, Duration::from_secs(5));
 const SPELL_MIN: Duration = Duration::from_millis(50);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -56,7 +54,7 @@ impl Losses {
         let now = self.worker.now().instant;
         (self.count, self.wasted) = (self.count + 1, self.wasted + (now - began));
         self.quickest = self.quickest.min(now - began);
-        if self.count < LOSSES_BORNE.0 || self.wasted < LOSSES_BORNE.1 {
+        if !RightOfWay::is_due(self.count, self.wasted) {
             return;
         }
         let lasts = match &self.spell {

@@ -64,6 +64,8 @@ pub(crate) struct Progress {
     /// The last statement inserted into a capped collection, which may still be past its cap.
     pub(crate) must_trim: bool,
     pub(crate) sweep: Option<Box<Sweep>>,
+    /// How often the present statement's match had gone by the end of its sweep.
+    pub(crate) sweeps_lost: u32,
     /// Of a request that lists sessions to adopt or to bar.
     pub(crate) sessions_done: usize,
     /// Of a migration's batch, counting its departures.

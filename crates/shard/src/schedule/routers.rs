@@ -73,6 +73,10 @@ impl Routers {
         self.link_to(*alive.get(scrambled.checked_rem(alive.len())?)?)
     }
 
+    pub(crate) fn on(&self, link: LinkId) -> Option<RouterId> {
+        self.links.get(&link).map(|link| link.router)
+    }
+
     pub(crate) fn link_to(&self, router: RouterId) -> Option<LinkId> {
         self.links
             .iter()

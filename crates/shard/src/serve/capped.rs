@@ -13,7 +13,9 @@ use std::time::Duration;
 use bson::oid::ObjectId;
 use bson::rawdoc;
 use waybill_document::{Cap, Code, DOCUMENT_BYTES_MAX, Origin, WorkMeter, trusted};
-use waybill_protocol::{Change, CollectionId, Document, Query, StatementResult, Target, Timestamp, VersionGate};
+use waybill_protocol::{
+    Change, CollectionId, Document, Query, RightOfWay, StatementResult, Target, Timestamp, VersionGate,
+};
 use waybill_storage::{Store, StoreError};
 
 use super::read::id_of;
@@ -38,6 +40,8 @@ use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed};
 
 const TRIMMING_PAUSE: Duration = Duration::from_millis(2);
+/// Far longer than a sweep waits for its next slice.
+const SPELL: Duration = Duration::from_millis(250);
 
 /// The deletions of some of the oldest documents.
 pub(super) struct Room {
@@ -250,10 +254,15 @@ pub(super) fn upsert(
     let executed = execute_alone(env, log, data, txns, context, &change, &mut progress.first_blocked)?;
     if executed.result == StatementResult::NO_MATCH {
         // Its match has changed since an earlier step found it.
-        progress.sweep = None;
+        (progress.sweep, progress.sweeps_lost) = (None, progress.sweeps_lost + 1);
         return Err(Wait::Until(env.now().instant).into());
     }
     Ok(executed)
+}
+
+/// For how long the collection's later writers must wait, if this is an upsert whose matches they keep taking. Each slice renews it.
+pub(super) fn right_of_way(progress: &Progress, waited: Duration) -> Option<Duration> {
+    RightOfWay::is_due(progress.sweeps_lost, waited).then_some(SPELL)
 }
 
 /// The `{_id}` of the first match. It goes by position, a slice at a time: through the documents as they were when it began,

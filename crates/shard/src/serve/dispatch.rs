@@ -1,7 +1,7 @@
 //! Which handler serves each request.
 
 use waybill_document::Code;
-use waybill_protocol::{Reply, Request, Rule, WriteScope};
+use waybill_protocol::{Reply, Request, RightOfWay, Rule, WriteScope};
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result, fail};
@@ -16,7 +16,7 @@ use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
 use crate::serve::read::Reading;
-use crate::serve::{changes, cluster, define, read, sessions, transfer, voting, write};
+use crate::serve::{capped, changes, cluster, define, read, sessions, transfer, voting, write};
 use crate::txn::Transactions;
 use crate::txn::context::Liberties;
 
@@ -59,7 +59,14 @@ fn serve(
         return Err(Wait::Until(env.now().instant).into());
     }
     if let Request::Write(write) = &task.request {
-        txns.give_way(env, scheduler, write, task.rank)?;
+        let (collection, now) = (write.collection.id, env.now().instant);
+        if let Some(lasts) = capped::right_of_way(&task.progress, now - task.arrived)
+            && let Some(router) = scheduler.routers().on(task.link)
+        {
+            txns.grant_right_of_way(RightOfWay { collection, age: task.rank, router, lasts }, now);
+        }
+        let is_capped = || data.collections().live(collection).is_some_and(|it| it.cap.is_some());
+        txns.give_way(env, scheduler, write, task.rank, is_capped)?;
     }
     let (progress, drafts) = (&mut task.progress, &task.drafts);
     Ok(match &task.request {

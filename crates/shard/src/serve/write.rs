@@ -202,7 +202,7 @@ fn run_alone(
         if logged {
             receipts.push((statement.number, result.clone()));
         }
-        (progress.last_statement_logged, progress.sweep) = (logged, None);
+        (progress.last_statement_logged, progress.sweep, progress.sweeps_lost) = (logged, None, 0);
         progress.results.push(result);
         if stops {
             break;

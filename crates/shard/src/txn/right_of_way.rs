@@ -1,8 +1,8 @@
 //! A write that keeps losing the document that its search found may have the collection's later writers wait for it.
 //!
 //! No answer rests on it. Those that are older, or were open here before it was granted and have locks in the
-//! collection, go on, but they are finitely many. So do inserts, which take no document away. It ends with the write,
-//! with its router, or after the time that was asked for.
+//! collection, go on, but they are finitely many. So do inserts, unless they may evict a document. It ends with the
+//! write, with its router, or after the time that was asked for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -65,6 +65,7 @@ impl Transactions {
         waiters: &mut impl Waiters,
         write: &Write,
         rank: Timestamp,
+        is_capped: impl FnOnce() -> bool,
     ) -> Result<(), Wait> {
         let attempt = match write.scope {
             WriteScope::Transaction { participation, .. } => Some(participation.attempt),
@@ -75,7 +76,7 @@ impl Transactions {
         };
         let was_open = attempt.and_then(|attempt| self.open.get(attempt)).is_some_and(|open| open.began <= since);
         if was_open && self.has_locks_in(write.collection.id, attempt)
-            || write.statements.iter().all(|statement| matches!(statement.change, Change::Insert(_)))
+            || write.statements.iter().all(|statement| matches!(statement.change, Change::Insert(_))) && !is_capped()
         {
             return Ok(());
         }

@@ -128,6 +128,24 @@ fn an_upserts_long_search_misses_no_match_that_passes_behind_it() {
 }
 
 #[test]
+fn an_upsert_of_the_oldest_match_ends_beside_inserts_that_evict_it() {
+    let mut primary = full_log();
+    let mut ids = ENTRIES..;
+    let mut next_job = || ids.next().map(|id| insert(rawdoc! { "_id": id, "n": id })).unwrap();
+    (0..ENTRIES).for_each(|_| _ = primary.write(next_job()));
+    let query = Query { sort: Some(bytes(rawdoc! { "n": 1 })), ..query(rawdoc! { "worker": null }) };
+    let (target, update) = (Target { query, only: None }, bytes(rawdoc! { "u": { "$set": { "worker": 1 } } }));
+    let request = primary.alone(Change::Update { target, update, upsert: Some([1; 12]), image: None });
+    let upsert = primary.send(request);
+    let answer = (0..10_000).find_map(|_| {
+        assert!(!primary.write(next_job()).is_error());
+        primary.pass(1);
+        primary.answer(upsert)
+    });
+    assert!(matches!(answer.map(result), Some(StatementResult::Done { matched: true, .. })));
+}
+
+#[test]
 fn a_late_copy_of_an_insert_evicts_nothing() {
     let mut primary = finalised(full_log());
     let request = primary.alone(insert(rawdoc! { "_id": ENTRIES }));
