@@ -164,15 +164,18 @@ impl Route {
 
     /// As `owners`, with the groups that may have held a match at an earlier time. Each shows only what it then owned.
     pub fn targets_at(&self, filter: &RawDocument, time: Timestamp) -> Result<Groups> {
-        let mut targets = self.owners(filter)?;
-        if time < self.entry.moved_at() {
-            let ranges =
-                self.shard_key.as_ref().map(|key| Filter::parse(filter).map(|it| key.ranges(&it))).transpose()?;
-            for moved in self.entry.moves.past.iter().filter(|moved| moved.time > time) {
-                let is_asked = |ranges: &Vec<KeyRange>| ranges.iter().any(|it| moved.keys.overlaps(&it.start, &it.end));
-                if let (true, Err(place)) = (ranges.as_ref().is_none_or(is_asked), targets.binary_search(&moved.from)) {
-                    targets.insert(place, moved.from);
-                }
+        if time >= self.entry.moved_at() {
+            return self.owners(filter);
+        }
+        let ranges = self.shard_key.as_ref().map(|key| Filter::parse(filter).map(|it| key.ranges(&it))).transpose()?;
+        let mut targets = match self.groups[..] {
+            [group] => smallvec![group],
+            _ => self.owners_of_keys(ranges.as_deref().unwrap_or_default()),
+        };
+        for moved in self.entry.moves.past.iter().filter(|moved| moved.time > time) {
+            let is_asked = |ranges: &Vec<KeyRange>| ranges.iter().any(|it| moved.keys.overlaps(&it.start, &it.end));
+            if let (true, Err(place)) = (ranges.as_ref().is_none_or(is_asked), targets.binary_search(&moved.from)) {
+                targets.insert(place, moved.from);
             }
         }
         Ok(targets)
@@ -211,8 +214,12 @@ impl Route {
 
     /// None if no shard key can match, or there is no shard key.
     fn owners_of_matches(&self, filter: &Filter) -> Groups {
+        self.owners_of_keys(&self.shard_key.as_ref().map(|key| key.ranges(filter)).unwrap_or_default())
+    }
+
+    fn owners_of_keys(&self, ranges: &[KeyRange]) -> Groups {
         let mut owners = Groups::new();
-        for keys in self.shard_key.iter().flat_map(|key| key.ranges(filter)) {
+        for keys in ranges {
             let first = place_of(&self.starts, &keys.start);
             let more = self.starts[first + 1..].iter().take_while(|start| **start < keys.end).count();
             for range in &self.entry.layout.ranges[first..=first + more] {
@@ -228,9 +235,12 @@ impl Route {
     /// one target today, such a filter has one target however the ranges are split and moved, and so has every copy of it.
     pub fn pinned_owner(&self, filter: &RawDocument) -> Result<Option<GroupId>> {
         let Some(key) = &self.shard_key else { return Ok(Some(self.groups[0])) };
-        let filter = Filter::parse(&timeless_clauses(filter)?)?;
-        let pinned = key.paths().all(|path| filter.equality(path).is_some());
-        Ok(if let (true, [group]) = (pinned, &self.owners_of_matches(&filter)[..]) { Some(*group) } else { None })
+        Ok(self.owner_if_pinned(key, &Filter::parse(&timeless_clauses(filter)?)?))
+    }
+
+    fn owner_if_pinned(&self, key: &KeyPattern, filter: &Filter) -> Option<GroupId> {
+        let owners = key.paths().all(|path| filter.equality(path).is_some()).then(|| self.owners_of_matches(filter))?;
+        if let [group] = owners[..] { Some(group) } else { None }
     }
 
     /// Whether no second document could ever match: the filter gives the whole shard key, and a whole `_id` or a whole
@@ -260,12 +270,13 @@ impl Route {
     /// Where every copy of a write with this filter looks for its receipt: in a group that may hold a match. It is the
     /// owner of a key that the filter and the session alone decide, since receipts go wherever a key goes.
     pub fn receipt_home(&self, filter: &RawDocument, session: SessionId) -> Result<GroupId> {
+        let Some(key) = &self.shard_key else { return Ok(self.groups[0]) };
+        let filter = Filter::parse(&timeless_clauses(filter)?)?;
         // Such a write may also be sent there directly, and then leaves its receipt there.
-        if let Some(owner) = self.pinned_owner(filter)? {
+        if let Some(owner) = self.owner_if_pinned(key, &filter) {
             return Ok(owner);
         }
-        let filter = Filter::parse(&timeless_clauses(filter)?)?;
-        let ranges = self.shard_key.as_ref().map(|key| key.ranges(&filter)).unwrap_or_default();
+        let ranges = key.ranges(&filter);
         Ok(match ranges.is_empty() || ranges == [KeyRange::full()] {
             true => self.receipt_group(session),
             false => self.owner_of_key(&pick(&ranges, session).start),

@@ -172,14 +172,17 @@ impl Operation {
         let (asked, is_partial) = (projection.clone(), matches!(saving, Saving::Partial(_)));
         let (yields, mut projection) = match (projection, &query.sort) {
             (Some(projection), Some(sort)) if waybill_catalog::natural_direction(trusted(sort)).is_none() => {
-                let patterns = PatternMeter::start();
-                let (parsed, filter) = query.parsed_projection(&projection)?;
+                let parse = || {
+                    let patterns = PatternMeter::start();
+                    query.parsed_projection(&projection).map(|parsed| (parsed, patterns.bytes()))
+                };
+                let ((parsed, filter), pattern_bytes) = self.worker.paced(parse).await?;
                 let sort = Sort::parse(trusted(sort))?;
                 if parsed.may_precede(&sort) {
                     (Yield::Projected(projection), None)
                 } else {
                     let inputs = parsed.inputs_with(&sort).map(shared);
-                    let bytes = (projection.len() + query.filter.len()) * PARSED_GROWTH + patterns.bytes();
+                    let bytes = (projection.len() + query.filter.len()) * PARSED_GROWTH + pattern_bytes;
                     (inputs.map_or(Yield::Documents, Yield::Projected), Some(Box::new((parsed, filter, bytes))))
                 }
             }
@@ -217,8 +220,8 @@ impl Operation {
         skip: u64,
         inherits: Inherits,
     ) -> Result<Option<Scan>, Cause> {
-        let groups =
-            self.worker.routes().get(namespace).and_then(|route| route.targets(trusted(&plan.query.filter)).ok());
+        let route = self.worker.routes().get(namespace);
+        let groups = self.worker.paced(|| route?.targets(trusted(&plan.query.filter)).ok()).await;
         let is_plain = matches!(plan.yields, Yield::Documents | Yield::Projected(_)) && self.transaction().is_none();
         if !is_plain || plan.first_page == u32::MAX || groups.is_none_or(|groups| groups.len() != 1) {
             return Ok(None);

@@ -37,6 +37,16 @@ impl Runtime {
         Pacer { worker: self.clone(), meter: WorkMeter::start() }
     }
 
+    /// For one of several steps that may each take a whole budget, as parsing a client's filter may. It pauses after a long one.
+    pub(crate) async fn paced<T>(&self, step: impl FnOnce() -> T) -> T {
+        let mut pacer = self.pacer();
+        let result = step();
+        if pacer.meter.read() >= LONG_STEP_WORK {
+            Box::pin(pacer.pause()).await;
+        }
+        result
+    }
+
     /// Whether costly work is waiting to go on after a long step.
     pub fn is_resting(&self) -> bool {
         matches!(self.local().pace.get(), Pace::RestingUntil(end) if self.now().instant < end)

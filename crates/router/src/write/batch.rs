@@ -367,8 +367,13 @@ impl Operation {
                     continue;
                 }
                 _ if !round.is_empty() => break,
-                Ok(Path::Many) => rarely(|| self.write_many(route, write, &mut done)).await,
-                _ => rarely(|| self.search_and_write(route, write, repeated, number)).await.map(Some),
+                path => {
+                    pacer.pause_if_due().await;
+                    match path {
+                        Ok(Path::Many) => rarely(|| self.write_many(route, write, &mut done)).await,
+                        _ => rarely(|| self.search_and_write(route, write, repeated, number)).await.map(Some),
+                    }
+                }
             };
             match result {
                 Err(Fault::Moved) => {}

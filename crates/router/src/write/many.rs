@@ -72,7 +72,7 @@ impl Operation {
         write: &WriteOp,
         total: &mut Applied,
     ) -> Result<Option<Applied>, Fault> {
-        write.check()?;
+        self.worker.paced(|| write.check()).await?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
@@ -115,7 +115,7 @@ impl ManyWrite<'_> {
             if missed.is_empty() {
                 break;
             }
-            losses.note(began, self.route.targets(trusted(&self.filter()?))?);
+            losses.note(began, self.operation.worker.paced(|| self.route.targets(trusted(&self.filter()?))).await?);
             self.seniority = Some(losses.seniority()).filter(|it| it.wounds_from.is_some());
         }
         self.seniority = None;

@@ -217,22 +217,23 @@ impl WriteOp {
         session: SessionId,
         has_failed: bool,
     ) -> GroupId {
+        let worker = &operation.worker;
         let is_foregone = match self.query() {
             // An insert fails by its document and the shard key alone.
             None => has_failed,
             // One copy may fail for its time or for a missing index, and stop a batch that another goes on with.
-            Some(_) if operation.write_options.is_timed || self.needs_index() => false,
-            Some(query) => match route.excludes_every_key(trusted(&query.filter)) {
+            Some(_) if operation.write_options.is_timed || worker.paced(|| self.needs_index()).await => false,
+            Some(query) => match worker.paced(|| route.excludes_every_key(trusted(&query.filter))).await {
                 Ok(excludes) => excludes && !self.is_upsert(),
                 // It is malformed, and so is every copy if they are alike.
                 Err(_) => matches!(timeless_clauses(trusted(&query.filter)), Ok(Cow::Borrowed(_))),
             },
         };
         if is_foregone {
-            return Box::pin(operation.worker.any_that_answers(route.groups())).await;
+            return Box::pin(worker.any_that_answers(route.groups())).await;
         }
-        let by_filter = self.query().and_then(|query| route.receipt_home(trusted(&query.filter), session).ok());
-        by_filter.unwrap_or_else(|| route.receipt_group(session))
+        let by_filter = || self.query().and_then(|query| route.receipt_home(trusted(&query.filter), session).ok());
+        worker.paced(by_filter).await.unwrap_or_else(|| route.receipt_group(session))
     }
 
     /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.
@@ -245,10 +246,10 @@ impl WriteOp {
             return Ok(Some((document.into_bytes().into(), inserted)));
         }
         let WriteOp::Update { query, update, upsert: true, image, .. } = self else { return Ok(None) };
+        let filter = worker.paced(|| Filter::parse(trusted(&query.filter))).await?;
         let is_dated = Update::has_current_date(trusted(update));
         let now = if is_dated { Box::pin(worker.checked_date()).await? } else { worker.date() };
-        let (filter, update) =
-            (Filter::parse(trusted(&query.filter))?, Update::of_query(trusted(update), trusted(&query.filter))?);
+        let update = Update::of_query(trusted(update), trusted(&query.filter))?;
         let time = worker.tick();
         let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
         let context = UpdateContext { now, timestamp };

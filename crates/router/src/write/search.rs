@@ -156,7 +156,7 @@ impl Operation {
             let result =
                 losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), seniority, tries))).await;
             if let (Ok(None), Some(query)) = (&result, write.query()) {
-                losses.note(began, route.targets(trusted(&query.filter))?);
+                losses.note(began, worker.paced(|| route.targets(trusted(&query.filter))).await?);
             }
             if let Ok(Some((_, done @ StatementResult::Done { .. }))) = result {
                 return Ok(done);
@@ -213,7 +213,8 @@ impl Operation {
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.write_options.unvalidated = self.write_options.unvalidated;
         let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
-        let absence = absence.filter(|filter| write.is_upsert() && must_search_again(route, filter));
+        let absence =
+            self.worker.paced(|| absence.filter(|it| write.is_upsert() && must_search_again(route, it))).await;
         let written = inner.write_found(route, write, found, absence).await;
         let is_an_answer = match &written {
             Ok(result) => result.is_some(),
@@ -313,7 +314,7 @@ impl Operation {
             let yields = if sorted { Yield::Documents } else { Yield::Ids };
             let plan = ScanPlan { query, yields, limit: Some(1), first_page: 1 };
             let scan = Scan::open(self, route.clone(), plan).await?;
-            match scan.query_for_twins() {
+            match self.worker.paced(|| scan.query_for_twins()).await {
                 Some(in_order) => query = in_order,
                 None => break (scan, sorted),
             }
@@ -341,13 +342,13 @@ impl Operation {
             let result = self.write_one(route, group, Statement { number: 0, change }).await?;
             return Ok((result != StatementResult::NO_MATCH).then_some((Some(group), result)));
         }
-        write.check()?;
+        self.worker.paced(|| write.check()).await?;
         let Some((document, upserted)) = write.new_document(&self.worker).await? else {
             return Ok(Some((None, StatementResult::NO_MATCH)));
         };
         let group = route.owner(trusted(&document))?;
         if let Some(query) = write.query()
-            && let filter = Filter::parse(trusted(&query.filter))?
+            && let filter = self.worker.paced(|| Filter::parse(trusted(&query.filter))).await?
             && let Some(failed) = self.reserve(route, &filter, &document, group, absence.is_some()).await?
         {
             return Ok(Some((Some(group), failed)));

@@ -162,3 +162,18 @@ fn a_write_of_many_follows_a_new_shard_key_though_its_router_had_not_heard_of_th
         assert_eq!(cluster.counts(), if deletes { vec![] } else { vec![1; 3] });
     }
 }
+
+#[test]
+fn a_router_gives_way_each_time_that_it_has_parsed_a_long_filter() {
+    let seals: bson::RawArrayBuf = (0..40_000_i32).map(|it| it.wrapping_mul(0x5bd1_e995)).collect();
+    for (count, upsert, multi) in [(0, false, false), (0, false, true), (7, true, false)] {
+        let (filter, meter) =
+            (rawdoc! { "count": count, "seal": { "$nin": seals.clone() } }, waybill_document::WorkMeter::start());
+        waybill_document::Filter::parse(&filter).unwrap();
+        let (work, mut cluster) = (meter.read(), Cluster::with_stock());
+        let write = update(filter, rawdoc! { "$set": { "checked": true } }, upsert, multi);
+        let run = async move |client: Client| if multi { client } else { client.retryable(id(1)) }.write(write).await;
+        cluster.run(0, run).unwrap();
+        assert!(cluster.unbroken_work < work * 3 / 2, "{} of {work}", cluster.unbroken_work);
+    }
+}

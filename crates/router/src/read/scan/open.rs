@@ -17,7 +17,7 @@ use crate::transaction::Limit;
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
         let time = operation.snapshot().unwrap_or(Timestamp::MAX);
-        let mut targets = route.targets_at(trusted(&plan.query.filter), time)?;
+        let mut targets = operation.worker.paced(|| route.targets_at(trusted(&plan.query.filter), time)).await?;
         if targets.is_empty() {
             // Some group must still check the route and the query.
             targets.push(Box::pin(operation.worker.any_that_answers(route.groups())).await);
@@ -29,7 +29,7 @@ impl Scan {
         if is_fresh {
             operation.renew_epoch();
         }
-        let scan = match operation.lookup_key(&route, &plan, targets.len()) {
+        let scan = match operation.worker.paced(|| operation.lookup_key(&route, &plan, targets.len())).await {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await?,
             None => Self::open_among(operation, route, plan, &targets).await?,
         };
@@ -65,8 +65,9 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
+        let narrow = || Narrowing::plan(&route, &plan.query, plan.limit, first_time(operation), targets);
         if targets.len() > 1
-            && let Some(narrowing) = Narrowing::plan(&route, &plan.query, plan.limit, first_time(operation), targets)
+            && let Some(narrowing) = operation.worker.paced(narrow).await
             && narrowing.is_worth_trying(&operation.worker)
         {
             for entries in narrowing.tries() {
