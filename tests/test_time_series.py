@@ -5,7 +5,7 @@ import json
 
 import bson
 import pytest
-from harness import eventually, fails
+from harness import Cluster, eventually, fails, shard
 from tools import definition, waybill
 
 SERIES = {"timeField": "at", "metaField": "reefer"}
@@ -79,3 +79,49 @@ def test_out_keeps_just_the_indexes_that_it_has(db):
         readings.drop_indexes()
     with fails(238):
         db.raw.aggregate([{"$out": {"db": db.name, "coll": "new", "timeseries": SERIES}}])
+
+
+SORTED, UNSORTED = {"bay": [{"a": 1, "b": 2}], "site": "oslo"}, {"site": "oslo", "bay": [{"b": 2, "a": 1}]}
+
+
+def series(readings):
+    return {json.dumps(it["_id"]): it["count"] for it in readings.aggregate([{"$sortByCount": "$reefer"}])}
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("key", [None, {"reefer": "hashed"}])
+def test_the_order_of_a_series_names_does_not_split_it(db, key):
+    readings = db.create_collection("readings", timeseries=SERIES)
+    if key:
+        shard(readings, key)
+    db.command("collMod", "readings", expireAfterSeconds=10**8)
+    readings.insert_many({"at": NOW, "reefer": it} for it in (SORTED, UNSORTED, {"site": "oslo"}))
+    readings.update_one({"reefer": {"site": "oslo"}}, {"$set": {"reefer.bay": UNSORTED["bay"]}})
+    readings.update_one({"_id": 1}, {"$set": {"at": NOW, "reefer": UNSORTED}}, upsert=True)
+    db.aggregate([{"$documents": [{"_id": 2, "at": NOW, "reefer": UNSORTED}] * 2}, {"$merge": "readings"}])
+    for _ in range(2):
+        readings.update_one({"reefer": UNSORTED, "at": NOW, "n": 1}, {"$addToSet": {"reefer.bay": {"b": 2, "a": 1}}}, upsert=True)
+    assert series(readings) == {json.dumps(SORTED): 6}
+    assert readings.count_documents({"$or": [{"reefer": {"$in": [UNSORTED, 1]}}]}) == 6
+    for count in (1, 3):
+        join = {"from": "readings", "localField": "reefer", "foreignField": "reefer", "as": "found"}
+        joined = [list(db.aggregate([{"$documents": [{"reefer": it}] * count}, {"$lookup": join}])) for it in (SORTED, UNSORTED)]
+        assert [len(it[-1]["found"]) for it in joined] == [6, 0]
+    assert readings.delete_many({"reefer": UNSORTED}).deleted_count == 6
+
+
+@pytest.mark.waybill_only
+def test_a_copy_of_a_series_sorts_only_if_its_original_did(tmp_path):
+    with Cluster.running(groups=1) as cluster, cluster.router(0) as client:
+        db, stored = client.fleet, {"sorted": SORTED, "kept": UNSORTED}
+        for name in stored:
+            db.command("create", name, timeseries=SERIES, keepMetaOrder=name == "kept")
+            db[name].insert_one({"at": NOW, "reefer": UNSORTED})
+        for count, (save, load) in enumerate([("export", "import"), ("backup", "restore")], 2):
+            waybill(save, "--uri", cluster.uri, "--out", tmp_path / save)
+            waybill(load, "--uri", cluster.uri, "--from", tmp_path / save, "--drop")
+            for name, reefer in stored.items():
+                db.command("create", name, timeseries=SERIES)
+                db[name].aggregate([{"$out": name}])
+                db[name].insert_one({"at": NOW, "reefer": UNSORTED})
+                assert series(db[name]) == {json.dumps(reefer): count} and db[name].options() == {"timeseries": SERIES}

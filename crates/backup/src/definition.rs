@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
-use waybill_document::{IndexSpec, field};
+use waybill_document::{IndexSpec, MetaField, field};
 use waybill_protocol::RESTORING_OPTION;
 
 use crate::client::{ADMIN, Client, code_of, documents, may_pass};
@@ -30,6 +30,8 @@ pub(crate) struct Definition {
     pub(crate) options: RawDocumentBuf,
     pub(crate) indexes: Vec<RawDocumentBuf>,
     pub(crate) shard_key: Option<Document>,
+    /// It is a time series whose copy must not sort its `metaField`. A backup's options say that themselves.
+    pub(crate) keeps_meta_order: bool,
 }
 
 /// Those of a whole cluster, by namespace.
@@ -77,7 +79,7 @@ impl Definition {
                 Err(error) if name.starts_with("system.") && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
                 indexes => indexes?,
             };
-            definitions.push(Self {
+            let mut definition = Self {
                 uuid: (entry.get_document("info").and_then(|info| info.get_binary("uuid")).ok())
                     .map(|uuid| uuid.bytes.to_vec()),
                 options: entry.get_document("options").map(ToOwned::to_owned).unwrap_or_default(),
@@ -86,7 +88,12 @@ impl Definition {
                 name: name.to_owned(),
                 kind: kind.to_owned(),
                 indexes,
-            });
+                keeps_meta_order: false,
+            };
+            definition.note_meta_order(
+                entry.get_document("info").is_ok_and(|it| field(it, MetaField::KEEP_ORDER.as_str()).is_some()),
+            );
+            definitions.push(definition);
         }
         Ok(definitions)
     }
@@ -126,7 +133,21 @@ impl Definition {
         field(&self.options, "timeseries").is_some()
     }
 
+    /// 0.3.0 sorted nothing, and listed a time series as a `collection`.
+    pub(crate) fn note_meta_order(&mut self, is_said_to_be_kept: bool) {
+        self.keeps_meta_order = self.is_time_series() && (is_said_to_be_kept || self.kind == "collection");
+    }
+
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
+        if self.keeps_meta_order && client.is_waybill()? {
+            let mut command = self.creation();
+            command.append(MetaField::KEEP_ORDER, true);
+            match client.change(&self.database, &command) {
+                // From 0.3.0, which needs no telling.
+                Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => {}
+                outcome => return outcome,
+            }
+        }
         client.change(&self.database, &self.creation())
     }
 

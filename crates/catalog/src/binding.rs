@@ -2,7 +2,9 @@
 //! whoever parses it. Only what lasts as long as the collection may change an answer, since a request is resent as it is under a later route.
 
 use bson::{RawDocument, rawdoc};
-use waybill_document::{Cap, Collation, Filter, IndexSpec, KeyPattern, KeyRange, Result, compare, field, trusted};
+use waybill_document::{
+    Cap, Collation, Filter, IndexSpec, KeyPattern, KeyRange, MetaField, Result, compare, field, trusted,
+};
 use waybill_protocol::Query;
 
 use crate::CollectionEntry;
@@ -15,6 +17,7 @@ pub struct Binding {
     capped: Option<Vec<KeyPattern>>,
     /// What a clustered collection calls the index on `_id`.
     clustered: Option<String>,
+    meta_field: Option<MetaField>,
 }
 
 impl Binding {
@@ -24,7 +27,12 @@ impl Binding {
             specs.chain([IndexSpec::primary().clone()]).map(|spec| spec.pattern().clone()).collect()
         });
         let clustered = entry.clustered_index().and_then(|index| index.get_str("name").ok()).map(Into::into);
-        Ok(Self { collation: entry.collation()?, capped, clustered })
+        Ok(Self {
+            collation: entry.collation()?,
+            capped,
+            clustered,
+            meta_field: MetaField::of_options(trusted(&entry.options)),
+        })
     }
 
     /// The collection's default.
@@ -36,8 +44,19 @@ impl Binding {
         self.capped.is_some()
     }
 
+    pub fn meta_field(&self) -> Option<&MetaField> {
+        self.meta_field.as_ref()
+    }
+
     /// Nothing if the query is complete as it is.
     pub fn bind(&self, query: &Query) -> Option<Query> {
+        let sorted = self.meta_field().and_then(|field| field.sort_filter(trusted(&query.filter)));
+        let sorted = sorted.map(|filter| Query { filter: shared(&filter), ..query.clone() });
+        self.bind_joined(sorted.as_ref().unwrap_or(query)).or(sorted)
+    }
+
+    /// As `bind`, but it keeps its values as they are, since a join may compare them again itself.
+    pub fn bind_joined(&self, query: &Query) -> Option<Query> {
         let (filter, ordered) =
             (trusted(&query.filter), self.in_natural_order(query).or_else(|| self.by_clustered_index(query)));
         if self.collation.is_simple() || Collation::of_filter(filter).is_some() {

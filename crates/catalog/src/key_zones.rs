@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bson::raw::CStr;
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Filter, KeyPattern, KeyRange, Result, trusted};
+use waybill_document::{Code, Error, Filter, KeyPattern, KeyRange, MetaField, Result, trusted};
 use waybill_protocol::{Document, GroupId, GroupIncarnation, KeySpan, Rule};
 
 use crate::fields::{owned, shared};
@@ -87,6 +87,13 @@ impl CollectionEntry {
     /// keys, so none that was checked by the old ranges can end.
     pub fn with_zone_range(&self, min: &Document, max: &Document, zone: Option<&str>) -> Result<Self> {
         let given = ZoneRange { min: min.clone(), max: max.clone(), zone: zone.unwrap_or_default().to_owned() };
+        if MetaField::of_options(trusted(&self.options))
+            .is_some_and(|it| [min, max].iter().any(|bound| it.is_ordered_by(trusted(bound))))
+        {
+            let message = "this time series sorts the names in its metaField, which could take a measurement out of such a \
+                           zone: shard it by a field within that, or create it with keepMetaOrder";
+            return Err(Error::new(Code::InvalidOptions, message));
+        }
         let key = self.key_for_zones(&given)?;
         let given = given.extended_to(&key)?;
         let (keys, mut ranges) = (given.keys(&key)?, self.zone_ranges_by(&key)?);

@@ -2,7 +2,7 @@
 
 use bson::{RawDocument, RawDocumentBuf};
 use waybill_document::{
-    Cap, Code, Collation, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted,
+    Cap, Code, Collation, Error, FilterCache, IndexSpec, MetaField, Result, Validator, compare, field, trusted,
 };
 use waybill_protocol::{Document, IMAGES_OPTION, IndexId, RESTORING_OPTION};
 
@@ -75,15 +75,17 @@ impl CollectionEntry {
         trusted(&self.options).get_str(RESTORING_OPTION).is_ok_and(|stage| stage == "adding")
     }
 
-    /// Whether `create` with these options would have made this collection.
+    /// Whether `create` with these options would have made this collection, in this release or an earlier one.
     pub fn has_options(&self, options: &RawDocument) -> bool {
         let effective = |options: &RawDocument| {
             let series = options.get_document("timeseries").ok().map(TimeSeries::in_full);
             let series = RawDocumentBuf::from_iter(series.map(|series| (bson::cstr!("timeseries"), series)));
-            overlaid(&overlaid(&defaults(), options), &series)
+            overlaid(&overlaid(&defaults(), &MetaField::marking(options, false)), &series)
         };
-        compare((&effective(options)).into(), (&effective(trusted(&self.options))).into())
-            .is_ok_and(|order| order.is_eq())
+        let sorts_unasked = MetaField::keeps_order(options) && !MetaField::keeps_order(trusted(&self.options));
+        !sorts_unasked
+            && compare((&effective(options)).into(), (&effective(trusted(&self.options))).into())
+                .is_ok_and(|order| order.is_eq())
     }
 
     /// The next entry, and the specification that the chosen index had before.
@@ -110,6 +112,7 @@ impl CollectionEntry {
             "timeseries",
             "clusteredIndex",
             "expireAfterSeconds",
+            MetaField::MARK,
             RESTORING_OPTION,
         ]
         .into_iter()

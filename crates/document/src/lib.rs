@@ -25,6 +25,7 @@ mod percentile;
 mod pipeline;
 mod projection;
 mod regex;
+mod series;
 mod sort;
 mod sorter;
 mod stored;
@@ -56,6 +57,7 @@ pub use pipeline::{
 };
 pub use projection::Projection;
 pub use regex::PatternMeter;
+pub use series::MetaField;
 pub use sort::Sort;
 pub use sorter::Sorter;
 pub use stored::{EntryBytes, check_stored, check_stored_as, encode_id};

@@ -44,6 +44,8 @@ impl VersionGate {
     pub const CONVERSIONS_IN_PLACE: Self = Self(31);
     /// A row says since when a `$geoNear` with no `key` may go by an index.
     pub const INDEX_PROMOTIONS: Self = Self(31);
+    /// A new time series is marked as one that sorts its `metaField`, and its updates say so.
+    pub const SORTED_SERIES: Self = Self(31);
     /// New text and wildcard indexes have `KeyVersion::Second`.
     pub const SECOND_KEYS: Self = Self(31);
     /// Every router registers in the catalog before it commits anything.

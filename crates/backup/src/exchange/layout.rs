@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use bson::{Bson, RawDocumentBuf, doc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use waybill_catalog::Buckets;
+use waybill_document::MetaField;
 
 use super::input::{Format, Input};
 use crate::definition::{Definition, without};
@@ -125,7 +126,7 @@ pub(super) fn find_metadata<'a>(files: &'a [(Name, PathBuf)], name: &Name) -> Op
     own.min_by_key(|(other, _)| other.is_compressed != name.is_compressed).map(|(_, path)| path)
 }
 
-/// `shardKey` and `isOrdinary` are our own additions, which mongorestore ignores.
+/// `shardKey`, `keepMetaOrder` and `isOrdinary` are our own additions, which mongorestore ignores.
 pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> Result<String> {
     let indexes = definition.indexes.iter().map(|index| json::editable(index)).collect::<Result<Vec<_>>>()?;
     let mut metadata = doc! {
@@ -136,6 +137,9 @@ pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> 
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
+    if definition.keeps_meta_order {
+        metadata.insert(MetaField::KEEP_ORDER.as_str(), true);
+    }
     if is_from_waybill && is_internal(definition) {
         metadata.insert(IS_ORDINARY, true);
     }
@@ -161,6 +165,7 @@ pub(super) fn apply_metadata(text: &str, gives_name: bool, definition: &mut Defi
     if has("options") {
         definition.options = metadata.get_document("options")?.try_into()?;
     }
+    definition.note_meta_order(metadata.get_bool(MetaField::KEEP_ORDER.as_str()).unwrap_or(false));
     definition.shard_key = has("shardKey").then(|| metadata.get_document("shardKey").cloned()).transpose()?;
     if has("indexes") {
         let indexes = metadata.get_array("indexes")?.iter().map(|index| index.as_document()?.try_into().ok());

@@ -204,6 +204,7 @@ impl Source {
             && let Ok(series) = target.options.get_document("timeseries")
         {
             self.target_series = rawdoc! {"timeseries": series.to_owned()};
+            self.definition.keeps_meta_order = target.keeps_meta_order;
         }
         Ok(())
     }

@@ -31,6 +31,8 @@ pub struct Source {
     pub(super) partial_stages: usize,
     /// Only a saving too: the later stages make no use of other matches.
     pub first: Option<FirstOfEach>,
+    /// Whether it is a join's or a union's, and not the command's own.
+    pub is_joined: bool,
     /// For `explain`: the stages that the groups have a part in, and the rest.
     pub split: [Vec<RawDocumentBuf>; 2],
 }
@@ -45,7 +47,7 @@ impl Source {
 
     /// Removes the leading stages that it can stand for.
     pub(super) fn take(specs: &[Spec], stages: &mut Vec<Box<dyn Stage>>, context: &Context) -> Self {
-        let mut source = Self::default();
+        let mut source = Self { is_joined: context.depth > 0, ..Self::default() };
         let mut filters = Vec::new();
         let taken =
             specs.iter().take_while(|&&(name, operand)| source.absorb(name, operand, &mut filters).is_some()).count();

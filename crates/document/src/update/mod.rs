@@ -13,7 +13,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
 
 use self::modifications::Modifications;
 use crate::{
-    Collation, DOCUMENT_BYTES_MAX, Error, Filter, Result,
+    Collation, DOCUMENT_BYTES_MAX, Error, Filter, MetaField, Result,
     filter::{Condition, for_each_expression},
     pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
@@ -26,6 +26,7 @@ pub struct Update {
     form: Form,
     supplied: Option<RawDocumentBuf>,
     collation: Option<Collation>,
+    meta_field: Option<MetaField>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,8 +50,10 @@ impl Update {
     pub const SUPPLIED: &str = "$supplied";
     /// Another: an empty filter that bears the collation of its pipeline, in place of that of its own filter.
     pub(crate) const COLLATION: &str = "$collated";
+    /// And the name of a `MetaField`, if its collection has one.
+    pub(crate) const META_FIELD: &str = "$metaField";
 
-    /// Reads `u` and `arrayFilters` from an update statement, and those two.
+    /// Reads `u` and `arrayFilters` from an update statement, and those three.
     pub fn parse(statement: &RawDocument) -> Result<Self> {
         let statement = Value::from(statement);
         let collation = statement.get(Self::COLLATION).document().and_then(Collation::of_filter);
@@ -73,7 +76,13 @@ impl Update {
                 Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
                 _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
             };
-            Ok(Self { form, supplied: statement.get(Self::SUPPLIED).document().map(ToOwned::to_owned), collation })
+            let supplied = statement.get(Self::SUPPLIED).document().map(ToOwned::to_owned);
+            Ok(Self {
+                form,
+                supplied,
+                collation,
+                meta_field: statement.get(Self::META_FIELD).str().map(MetaField::named),
+            })
         })
     }
 
@@ -121,14 +130,14 @@ impl Update {
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
         self.collation.unwrap_or(filter.collation()).bounded(|| {
             let updated = self.run(document.into(), Some(filter), context)?;
-            check_size(updated)
+            check_size(self.sorted(updated))
         })
     }
 
     /// The document to insert when nothing matched: the update, applied to the filter's equalities.
     pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
         if let Some(supplied) = &self.supplied {
-            return Ok(crate::storable(supplied, || new_id)?.into_owned());
+            return Ok(self.sorted(crate::storable(supplied, || new_id)?.into_owned()));
         }
         filter.collation().bounded(|| {
             // MongoDB has simplified such a filter to `false` by now, and so finds no equalities in it.
@@ -144,8 +153,12 @@ impl Update {
             let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));
             let id = Value::from(&created).get("_id").present().unwrap_or(new_id.view());
             check_id(id)?;
-            check_size(with_id(id, (&created).into()))
+            check_size(self.sorted(with_id(id, (&created).into())))
         })
+    }
+
+    fn sorted(&self, made: RawDocumentBuf) -> RawDocumentBuf {
+        self.meta_field.as_ref().and_then(|field| field.sort_measurement(&made)).unwrap_or(made)
     }
 
     /// There is no filter when inserting.

@@ -68,7 +68,7 @@ impl Operation {
             let query = query.measured(None)?.map_or(query.clone(), |(query, _)| query);
             let mut may_repeat = true;
             while let Some(route) = self.route(namespace, false).await? {
-                let Some(query) = self.bind(&route, query.clone()).await? else { continue };
+                let Some(query) = self.bind(&route, query.clone(), false).await? else { continue };
                 let plans = self.explain_by(&route, &query, needs, limit, to_the_end).await;
                 let Some(plans) = Fault::unless_moved(plans)? else { continue };
                 // If the groups have corrected the route, the next query will not run as this one did.

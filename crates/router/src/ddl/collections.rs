@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, MetaField, trusted};
 use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, VersionGate};
 
 use super::describe::CollectionInfo;
@@ -41,10 +41,11 @@ impl Operation {
             return perform_noted!(self, self.create_in_transaction(namespace, &options));
         }
         self.change(namespace, async move |worker, namespace| {
-            match worker.create_with(namespace, &|new| define(new, trusted(&options))).await {
-                Ok((route, _)) if route.entry().has_options(trusted(&options)) => {
-                    worker.tell_rules(route.entry()).await
-                }
+            let sorts = MetaField::of_options(trusted(&options)).is_some()
+                && worker.is_open(VersionGate::SORTED_SERIES).await?;
+            let options = MetaField::marking(trusted(&options), sorts);
+            match worker.create_with(namespace, &|new| define(new, &options)).await {
+                Ok((route, _)) if route.entry().has_options(&options) => worker.tell_rules(route.entry()).await,
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
                 _ => {
                     Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))

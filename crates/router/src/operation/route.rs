@@ -90,8 +90,9 @@ impl Operation {
     }
 
     /// As `Binding::bind`. `None` if the route proves stale, and the query has an order that only another collection could give.
-    pub(crate) async fn bind(&self, route: &Route, query: Query) -> Result<Option<Query>, Cause> {
-        let query = route.binding().bind(&query).unwrap_or(query);
+    pub(crate) async fn bind(&self, route: &Route, query: Query, is_joined: bool) -> Result<Option<Query>, Cause> {
+        let bound = if is_joined { route.binding().bind_joined(&query) } else { route.binding().bind(&query) };
+        let query = bound.unwrap_or(query);
         let is_refused = query.sort.as_ref().is_some_and(|sort| natural_direction(trusted(sort)).is_some());
         Ok((!is_refused || !rarely(|| self.is_stale(route)).await?).then_some(query))
     }

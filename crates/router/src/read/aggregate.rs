@@ -331,7 +331,8 @@ impl Host for Reader<'_> {
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));
             let operation = fixed.as_mut().unwrap_or(self.operation);
             let first_batch = Batching::default().first_size();
-            let found = operation.found(namespace, find, saving, first_batch, Inherits::No).await;
+            let inherits = if source.is_joined { Inherits::Nothing } else { Inherits::AllButCollation };
+            let found = operation.found(namespace, find, saving, first_batch, inherits).await;
             self.operation.met_collation = self.operation.met_collation.or(fixed.and_then(|it| it.met_collation));
             let mut found = found?;
             found.count_pages(&self.operation.resources())?;

@@ -27,11 +27,13 @@ pub struct Find {
     pub limit: Option<u64>,
 }
 
-/// Whether a query with no collation takes its collection's. A pipeline has one for all the collections that it reads.
+/// What a query's comparisons take from its collection: the collation, and the order of names in a `MetaField`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Inherits {
-    Yes,
-    No,
+    All,
+    /// A pipeline has one for all the collections that it reads.
+    AllButCollation,
+    Nothing,
 }
 
 /// What a pipeline lets the groups do, so as to send less; see `Source`.
@@ -71,7 +73,7 @@ impl Operation {
                 Some((query, projection)) => Find { query, projection: Some(projection), ..find },
                 None => find.clone(),
             };
-            let found = match self.found(namespace, measured, Saving::None, batching.first_size(), Inherits::Yes).await
+            let found = match self.found(namespace, measured, Saving::None, batching.first_size(), Inherits::All).await
             {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return rarely(|| self.find_in_view(namespace, &find, batching)).await;
@@ -91,7 +93,7 @@ impl Operation {
         batching: Batching,
     ) -> Result<Batch> {
         perform_read!(self, async {
-            let found = self.found(series, find.clone(), Saving::None, batching.first_size(), Inherits::Yes).await?;
+            let found = self.found(series, find.clone(), Saving::None, batching.first_size(), Inherits::All).await?;
             let mut results = Results::of_scan(found);
             results.buckets = Some(Box::new(buckets.clone().numbered_from(self.worker.random())));
             self.first_batch(namespace, results, batching).await
@@ -114,7 +116,7 @@ impl Operation {
             let needed = limit.map(|limit| limit.saturating_add(skip));
             let plan =
                 ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, yields.clone()) };
-            let scan = match self.scan(namespace, plan, Inherits::Yes).await {
+            let scan = match self.scan(namespace, plan, Inherits::All).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.count_in_view(namespace, &query, skip, limit)).await;
                 }
@@ -136,7 +138,7 @@ impl Operation {
                 values.collation = collation;
                 bounded(|| values.gather(trusted(document).into(), &path))
             };
-            match self.scan(namespace, plan, Inherits::Yes).await {
+            match self.scan(namespace, plan, Inherits::All).await {
                 Ok(Some(mut scan)) => {
                     let mut pacer = self.worker.pacer();
                     let collation = Collation::of_filter(trusted(&scan.query().filter)).unwrap_or_default();
@@ -238,10 +240,10 @@ impl Operation {
                 let default = route.binding().collation();
                 let mut plan = plan.clone();
                 let filter = trusted(&plan.query.filter);
-                if inherits == Inherits::No && !default.is_simple() && Collation::of_filter(filter).is_none() {
+                if inherits != Inherits::All && !default.is_simple() && Collation::of_filter(filter).is_none() {
                     plan.query.filter = shared(Collation::SIMPLE.attach(filter));
                 }
-                let Some(query) = self.bind(&route, plan.query).await? else { continue };
+                let Some(query) = self.bind(&route, plan.query, inherits == Inherits::Nothing).await? else { continue };
                 plan.query = query;
                 if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await).transpose() {
                     self.met_collation.get_or_insert(default);

@@ -131,7 +131,7 @@ impl Tail {
         let query = Query { filter: shared(Cap::stored_from(self.position)), sort: None, hint: None };
         let find = Find { query, projection: None, skip: 0, limit: None };
         let size = Batching::default().first_size();
-        let found = operation.found(&self.namespace, find, Saving::None, size, Inherits::Yes).await?;
+        let found = operation.found(&self.namespace, find, Saving::None, size, Inherits::All).await?;
         if operation.route(&self.namespace, false).await?.is_none_or(|route| route.entry().id != self.collection) {
             return Err(Cause::new(
                 Code::QueryPlanKilled,

@@ -77,8 +77,24 @@ impl WriteOp {
         }
     }
 
+    /// With what it takes from its collection's definition. Nothing if it is complete as it is.
+    pub(super) fn bound(&mut self, route: &Route) -> Option<Self> {
+        let bound = self.with_bound_query(route);
+        let Some(meta_field) = route.binding().meta_field() else { return bound };
+        if let WriteOp::Insert(document) = self {
+            // In place, since any `_id` that it is then given must last for the next route.
+            *document = meta_field.sort_measurement(trusted(document))?.into_bytes().into();
+            return None;
+        }
+        let mut write = bound.unwrap_or_else(|| self.clone());
+        if let WriteOp::Update { update, .. } = &mut write {
+            *update = meta_field.sorting_update(trusted(update)).into_bytes().into();
+        }
+        Some(write)
+    }
+
     /// As `Binding::bind`, after `Query::measured`. A query that fails that fails wherever it is parsed.
-    pub(super) fn bound(&self, route: &Route) -> Option<Self> {
+    fn with_bound_query(&self, route: &Route) -> Option<Self> {
         let measured = self.query()?.measured(None).ok().flatten().map(|(query, _)| query);
         let bound = route.binding().bind(measured.as_ref().or(self.query())?).or(measured)?;
         let mut write = self.clone();

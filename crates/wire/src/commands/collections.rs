@@ -4,7 +4,7 @@ use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Action;
 use waybill_document::{
-    Code, Collation, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, compare, field, trusted,
+    Code, Collation, Error, Filter, IndexSpec, MetaField, Validator, WORK_MAX, WorkMeter, compare, field, trusted,
 };
 use waybill_protocol::{Document, IMAGES_OPTION, RESTORING_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
@@ -49,7 +49,13 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
         options.append(cstr!("clusteredIndex"), index);
     }
     take_lifetime(&mut call.arguments, &mut options)?;
-    let options = options.into_bytes().into();
+    // A restore gives the options as they were stored.
+    let sorts = if checks_nesting {
+        !call.arguments.flag(MetaField::KEEP_ORDER.as_str())?
+    } else {
+        call.arguments.flag(MetaField::MARK)?
+    };
+    let options = MetaField::marking(&options, sorts).into_bytes().into();
     call.finish_arguments()?;
     if checks_nesting {
         operation.create_with_options(&namespace, options).await
@@ -338,11 +344,14 @@ pub(super) fn is_time_series(collection: &CollectionInfo) -> bool {
 
 fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
     let mut entry = name_and_type(&collection.namespace, type_of(is_time_series(collection)));
-    entry.append(cstr!("options"), trusted(&collection.options));
+    entry.append(cstr!("options"), MetaField::marking(trusted(&collection.options), false));
     let mut info = rawdoc! { "readOnly": false, "uuid": uuid(collection) };
     // Whoever may replace a collection may not be allowed to read `config.tags`.
     if !collection.zone_ranges.is_empty() {
         info.append(cstr!("hasZones"), true);
+    }
+    if MetaField::keeps_order(trusted(&collection.options)) {
+        info.append(MetaField::KEEP_ORDER, true);
     }
     entry.append(cstr!("info"), info);
     if let Some(primary) = collection.indexes.first().filter(|_| !is_time_series(collection)) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
-use waybill_document::IndexSpec;
+use waybill_document::{IndexSpec, MetaField};
 
 use crate::client::Client;
 use crate::definition::{Definition, ShardKeys};
@@ -66,8 +66,9 @@ impl Holdings {
     }
 }
 
+/// Those that are listed.
 fn fields(options: &RawDocument) -> BTreeMap<&str, RawBsonRef<'_>> {
-    options.iter().flatten().map(|(name, value)| (name.as_str(), value)).collect()
+    options.iter().flatten().map(|(name, value)| (name.as_str(), value)).filter(|it| it.0 != MetaField::MARK).collect()
 }
 
 /// The same for every way of writing one index.

@@ -1,0 +1,133 @@
+//! The `metaField` of a time series. As in MongoDB, the names within it are sorted, at every depth, so that writers whose maps
+//! have no order feed one series.
+//!
+//! Invariant: a collection sorts all that it stores or nothing, for as long as it lasts. Sorting changes shard keys and the
+//! meaning of a pair of coordinates, so it never begins among measurements that were stored as they were written.
+
+use bson::{RawDocument, RawDocumentBuf, cstr, raw::CStr};
+
+use crate::{
+    Update, path,
+    value::{Value, ValueBuf, Writer},
+    work,
+};
+
+/// One whose names are sorted. Each method gives nothing if there is nothing to change, or that would be too much work.
+#[derive(Clone, Debug)]
+pub struct MetaField(Box<str>);
+
+/// What a value is, which says where in it there are names to sort.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Measurement,
+    /// A filter, or the paths of one update operator.
+    Clauses,
+    Filters,
+    /// What one of the field's paths must pass or be given: a value, or operators.
+    Operand,
+    Statement,
+    UpdateOperators,
+    Sorted,
+    Other,
+}
+
+impl MetaField {
+    /// The stored option that marks such a collection.
+    pub const MARK: &str = "sortsMetaField";
+    /// How `create`, `listCollections` and an export say that a time series lacks the mark. MongoDB would refuse either as an option.
+    pub const KEEP_ORDER: &CStr = cstr!("keepMetaOrder");
+
+    pub fn of_options(options: &RawDocument) -> Option<Self> {
+        Self::name_in(options).filter(|_| Value::from(options).get(Self::MARK).is_true()).map(Self::named)
+    }
+
+    /// Whether they are those of a time series that stores its `metaField` as it is written.
+    pub fn keeps_order(options: &RawDocument) -> bool {
+        Self::name_in(options).is_some() && Self::of_options(options).is_none()
+    }
+
+    /// With the mark or without. Only a time series with a `metaField` takes it.
+    pub fn marking(options: &RawDocument, sorts: bool) -> RawDocumentBuf {
+        let mut marked = Writer::new();
+        let others = Value::from(options).elements().filter(|it| it.key() != Self::MARK);
+        others.for_each(|it| marked.raw(it.raw));
+        if sorts && Self::name_in(options).is_some() {
+            marked.field(Self::MARK, ValueBuf::from(true).view());
+        }
+        marked.finish()
+    }
+
+    fn name_in(options: &RawDocument) -> Option<&str> {
+        Value::from(options).get("timeseries").get("metaField").str()
+    }
+
+    pub(crate) fn named(name: &str) -> Self {
+        Self(name.into())
+    }
+
+    pub fn sort_measurement(&self, measurement: &RawDocument) -> Option<RawDocumentBuf> {
+        Value::from(measurement).get(&*self.0).is_container().then(|| self.sort(measurement, Role::Measurement))?
+    }
+
+    /// The values that it asks the field, or a part of it, to equal.
+    pub fn sort_filter(&self, filter: &RawDocument) -> Option<RawDocumentBuf> {
+        self.sort(filter, Role::Clauses)
+    }
+
+    /// A statement, as in `Update::parse`, that sorts whatever it makes.
+    pub fn sorting_update(&self, statement: &RawDocument) -> RawDocumentBuf {
+        let (sorted, name) = (self.sort(statement, Role::Statement), ValueBuf::from(&*self.0));
+        path::with(sorted.as_deref().unwrap_or(statement).into(), Update::META_FIELD, name.view())
+    }
+
+    /// Whether the side of this bound that a shard key is on can depend on the order of its names.
+    pub fn is_ordered_by(&self, bound: &RawDocument) -> bool {
+        Value::from(bound).fields().any(|(path, value)| path::is_within(path, &self.0) && value.is_document())
+    }
+
+    fn sort(&self, document: &RawDocument, role: Role) -> Option<RawDocumentBuf> {
+        let sort = || {
+            let mut out = Writer::with_capacity(document.as_bytes().len());
+            self.write_fields(document.into(), role, &mut out);
+            Ok(out.finish())
+        };
+        work::bounded(sort).ok().filter(|sorted| sorted.as_bytes() != document.as_bytes())
+    }
+
+    fn write_fields(&self, container: Value, role: Role, out: &mut Writer) {
+        let mut fields = Vec::from_iter(container.fields());
+        // A DBRef has its own order.
+        if role == Role::Sorted && container.is_document() && !container.is_operator() {
+            fields.sort_by(|(a, _), (b, _)| {
+                work::charge(8 + a.len().min(b.len()) / 16);
+                a.cmp(b)
+            });
+        }
+        for (name, value) in fields {
+            match self.role_within(role, name, value) {
+                Role::Other => out.field(name, value),
+                role => {
+                    let open = out.open(name, value.kind);
+                    self.write_fields(value, role, out);
+                    out.close(open);
+                }
+            }
+        }
+    }
+
+    fn role_within(&self, outer: Role, name: &str, value: Value) -> Role {
+        let operand = if value.is_operator() { Role::Operand } else { Role::Sorted };
+        match (outer, name) {
+            _ if !value.is_container() => Role::Other,
+            (Role::Measurement, _) if name == &*self.0 => Role::Sorted,
+            (Role::Clauses, "$and" | "$or" | "$nor") => Role::Filters,
+            (Role::Clauses, _) if path::is_within(name, &self.0) => operand,
+            (Role::Filters, _) | (Role::UpdateOperators, "$addToSet" | "$pull" | "$pullAll") => Role::Clauses,
+            (Role::Operand, "$eq" | "$ne" | "$in" | "$nin" | "$all" | "$each") | (Role::Sorted, _) => Role::Sorted,
+            (Role::Operand, "$not" | "$elemMatch") => Role::Operand,
+            (Role::Operand, _) if !name.starts_with('$') => operand,
+            (Role::Statement, "u") if value.is_operator() => Role::UpdateOperators,
+            _ => Role::Other,
+        }
+    }
+}
