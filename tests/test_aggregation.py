@@ -82,3 +82,9 @@ def test_a_group_ranks_by_a_path_through_an_array_as_a_sort_does(collection):
     for second, due in [("_id", [2, 0, 1]), ("lines.price", [2, 1, 0])]:
         best = {"$topN": {"n": 3, "sortBy": {"lines.kg": 1, second: 1}, "output": "$_id"}}
         assert collection.aggregate([{"$group": {"_id": None, "ids": best}}]).next()["ids"] == due
+
+
+def test_a_group_takes_no_number_in_its_order_for_a_position(db):
+    db.stops.insert_many({"_id": id, "at": at} for id, at in enumerate([{"0": -9}, [3, 0], [1, 9], [2, -5]]))
+    best = {"$topN": {"n": 4, "sortBy": {"at.0": 1, "_id": 1}, "output": "$_id"}}
+    assert db.stops.aggregate([{"$group": {"_id": None, "ids": best}}]).next()["ids"] == [1, 2, 3, 0]

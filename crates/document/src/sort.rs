@@ -80,6 +80,15 @@ impl Sort {
         Ok(key)
     }
 
+    /// As `key`, for `$top` and its kin in a group, to which a number in a path is a name and no position.
+    pub(crate) fn key_in_group(&self, document: Value) -> Result<Vec<u8>> {
+        let mut inner_names = self.paths().flat_map(|path| path.split('.').skip(1));
+        match inner_names.any(|name| crate::path::index(name).is_some()) {
+            true => self.key_of_expressions(document),
+            false => self.key(crate::trusted(document.bytes)),
+        }
+    }
+
     /// Also counts the fields that gave arrays.
     fn key_field_by_field(&self, document: Value) -> (Vec<u8>, usize) {
         let (mut key, mut arrays) = (Vec::new(), 0);

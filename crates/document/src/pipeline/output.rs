@@ -136,7 +136,7 @@ impl Output {
         };
         let mut key = match &self.order {
             Order::Arrival => Vec::new(),
-            Order::By(sort) => sort.key(crate::trusted(scope.root.bytes))?,
+            Order::By(sort) => sort.key_in_group(scope.root)?,
             _ if value.view().is_nullish() => return Ok(0),
             Order::Ascending | Order::Descending => key::of(value.view()),
         };
