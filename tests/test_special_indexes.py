@@ -237,6 +237,13 @@ def test_each_kind_survives_a_move_a_failover_a_backup_and_an_export(tmp_path):
             check(twins)
 
 
+def test_a_third_number_is_the_greatest_distance_unless_another_is_given(db):
+    db.depots.create_index([("at", "2d")])
+    db.depots.insert_many({"_id": x, "at": [x, 0]} for x in (3, 5, 9))
+    for limit, found in [({}, [3]), ({"maxDistance": 6}, [3, 5])]:
+        assert ids(db.depots.aggregate([{"$geoNear": {"near": [0, 0, 4], "distanceField": "d", **limit}}])) == found
+
+
 def test_words_are_parted_at_a_middle_dot_and_a_soft_hyphen(db):
     db.ships.create_index([("name", "text")])
     names = {"エクスプレス": "ハンブルク\u30fbエクスプレス", "ｺﾝﾃﾅ": "ｺﾝﾃﾅ\uff65ﾔｰﾄﾞ", "lift": "fork\u00adlift", "manifest": "\ufeffmanifest"}

@@ -40,9 +40,6 @@ impl Near {
         let is_nested = operand.is_operator();
         let point = if is_nested { operand.get("$geometry") } else { operand };
         let mut near = Self::new(path, point, operator == "$nearSphere", is_nested)?;
-        if !is_nested && !is_geojson(point) && point.len() > 2 {
-            near.max = distance("$maxDistance", point.item(2))?;
-        }
         for (name, value) in operand.fields().filter(|_| is_nested).chain(siblings.fields()) {
             match name {
                 "$minDistance" => near.min = distance(name, value)?,
@@ -85,13 +82,15 @@ impl Near {
             true => Centre::InRadians(pair.on_sphere()?),
             false => Centre::Flat(pair),
         };
+        // A bare pair may have its greatest distance as a third number.
+        let has_max = !matches!(centre, Centre::InMetres(_)) && point.len() > 2;
         let unindexed = Some(Error::new(Code(291), "unable to find index for $geoNear query"));
         Ok(Self {
             path: path.into(),
             names_path: !path.is_empty(),
             centre,
             min: 0.0,
-            max: f64::INFINITY,
+            max: if has_max { distance("$maxDistance", point.item(2))? } else { f64::INFINITY },
             multiplier: 1.0,
             is_of_stage: false,
             unindexed,
