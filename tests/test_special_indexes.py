@@ -244,6 +244,12 @@ def test_a_third_number_is_the_greatest_distance_unless_another_is_given(db):
         assert ids(db.depots.aggregate([{"$geoNear": {"near": [0, 0, 4], "distanceField": "d", **limit}}])) == found
 
 
+@pytest.mark.parametrize("key", [("$**", 1), ("note", "text")])
+def test_min_is_refused_with_a_hint_that_would_be_ignored(db, key):
+    with fails(51174):
+        db.command("find", "claims", hint=db.claims.create_index([key]), min={"_id": 5})
+
+
 def test_words_are_parted_at_a_middle_dot_and_a_soft_hyphen(db):
     db.ships.create_index([("name", "text")])
     names = {"エクスプレス": "ハンブルク\u30fbエクスプレス", "ｺﾝﾃﾅ": "ｺﾝﾃﾅ\uff65ﾔｰﾄﾞ", "lift": "fork\u00adlift", "manifest": "\ufeffmanifest"}

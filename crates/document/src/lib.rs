@@ -46,7 +46,7 @@ pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::{Equalities, FieldDigest, Filter, FilterCache, KeptFilter};
 pub use index::{
     Candidate, Contents, Cover, FirstOfEach, IndexKeys, IndexSpec, KeyPattern, KeyRange, KeyVersion, Needs, Plan,
-    Rings, Sample, TIME_INDEX, UNLISTED_INDEXES, Union, plan, plan_again, plan_for, stored_key,
+    Rings, Sample, TIME_INDEX, UNLISTED_INDEXES, Union, hinted_special, plan, plan_again, plan_for, stored_key,
 };
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
 pub use metadata::{Measured, NO_METADATA, forgetting_places};

@@ -29,7 +29,7 @@ pub use self::{
     long::stored_key,
     needs::{Cover, FirstOfEach, Needs, Sample},
     pattern::KeyPattern,
-    plan::{Candidate, Plan, plan, plan_again, plan_for},
+    plan::{Candidate, Plan, hinted_special, plan, plan_again, plan_for},
     range::KeyRange,
     spec::{IndexKeys, IndexSpec},
     special::Rings,

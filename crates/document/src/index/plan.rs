@@ -184,6 +184,12 @@ pub fn plan_for(
     })
 }
 
+/// The text, geospatial or wildcard index that the hint names, if any. A plan may have ignored it.
+pub fn hinted_special(hint: RawBsonRef, candidates: &[Candidate]) -> Option<usize> {
+    let Ok(Some(Hint::Index(index))) = Hint::parse(hint, candidates) else { return None };
+    candidates[index].spec.special().map(|_| index)
+}
+
 enum Hint {
     Index(usize),
     Id,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_document::{
     Candidate, Contents, Cover, Filter, IndexSpec, KeyRange, Needs, Plan, Rings, Sample, Sort, Union, encode_id, field,
-    plan_again, plan_for, trusted,
+    hinted_special, plan_again, plan_for, trusted,
 };
 use waybill_protocol::{Document, Expiry, IndexId, Query, Timestamp, Yield};
 
@@ -157,7 +157,8 @@ impl Search {
         }
         .map_err(|error| if has_lost_an_index { plan_killed() } else { error })?;
         if min.is_some() || max.is_some() {
-            let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
+            let index = hint.and_then(|hint| hinted_special(hint, &candidates)).or(plan.index);
+            let spec = index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec, min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
         }
         let bounds = |name| {
