@@ -163,6 +163,12 @@ impl Pipeline {
         })
     }
 
+    /// A part of `parse`, for a caller that has work to do for each stage first.
+    pub fn check_length(stages: usize) -> Result<()> {
+        ensure!(stages <= STAGES_MAX, FailedToParse, "Pipeline length must be no longer than {STAGES_MAX} stages");
+        Ok(())
+    }
+
     /// The leading stages, which the host runs as a find. Absent if no collection is read, or once it has been opened.
     pub fn source(&self) -> Option<&Source> {
         match &self.input {

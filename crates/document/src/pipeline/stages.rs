@@ -3,7 +3,7 @@
 use bson::{RawDocumentBuf, rawdoc};
 
 use super::{
-    Context, Reshape, STAGES_MAX,
+    Context, Pipeline, Reshape,
     bucket_auto::BucketAuto,
     chain::{Locality, Reads, Stage, Step},
     densify::Densify,
@@ -32,7 +32,7 @@ use crate::{
 pub(super) type Spec<'a> = (&'a str, Value<'a>);
 
 pub(super) fn split(stages: Value<'_>) -> Result<Vec<Spec<'_>>> {
-    ensure!(stages.len() <= STAGES_MAX, FailedToParse, "Pipeline length must be no longer than {STAGES_MAX} stages");
+    Pipeline::check_length(stages.len())?;
     stages.items().map(spec).collect()
 }
 

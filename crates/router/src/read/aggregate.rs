@@ -287,6 +287,7 @@ impl Operation {
 }
 
 pub(super) fn bind(variables: &Variables, stages: &[Document]) -> Result<RawArrayBuf, Cause> {
+    Pipeline::check_length(stages.len())?;
     let mut bound = RawArrayBuf::new();
     for stage in stages {
         bound.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
