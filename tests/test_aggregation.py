@@ -88,3 +88,14 @@ def test_a_group_takes_no_number_in_its_order_for_a_position(db):
     db.stops.insert_many({"_id": id, "at": at} for id, at in enumerate([{"0": -9}, [3, 0], [1, 9], [2, -5]]))
     best = {"$topN": {"n": 4, "sortBy": {"at.0": 1, "_id": 1}, "output": "$_id"}}
     assert db.stops.aggregate([{"$group": {"_id": None, "ids": best}}]).next()["ids"] == [1, 2, 3, 0]
+
+
+def test_a_write_waits_for_its_transactions_cursor_no_longer_than_that_may_run(client, db):
+    db.pallets.insert_one({"_id": 1})
+    multiply = [{"$set": {"n": {"$range": [0, 10_000]}}}, {"$unwind": "$n"}]
+    with client.start_session() as session:
+        session.start_transaction()
+        endless = db.pallets.aggregate([{"$limit": 1}, *multiply * 3, {"$sortByCount": "$n"}], session=session, batchSize=0, maxTimeMS=3000)
+        db.command("update", "pallets", updates=[{"q": {"_id": 1}, "u": {"$set": {"seen": True}}}], maxTimeMS=30_000, session=session)
+        with fails(50):
+            next(endless)

@@ -316,11 +316,12 @@ impl Operation {
         let worker = self.worker.clone();
         let cursors = &worker.process().cursors;
         for id in self.transaction().map(|transaction| transaction.cursors.clone()).unwrap_or_default() {
-            let take =
-                |it: &mut Cursor| it.results.take_if(|results| results.has_more_to_read(it.namespace == written));
-            let Some(mut results) = cursors.0.shard(&id).get_mut(&id).and_then(take) else { continue };
+            let take = |it: &mut Cursor| {
+                Some((it.results.take_if(|results| results.has_more_to_read(it.namespace == written))?, it.time_left))
+            };
+            let Some((mut results, time_left)) = cursors.0.shard(&id).get_mut(&id).and_then(take) else { continue };
             let mut checked_out = CheckedOut(&worker, Some(id));
-            results.read_to_end(self).await?;
+            results.read_to_end(self, &worker.time_limit(time_left)).await?;
             results.put_aside(&self.share())?;
             checked_out.1 = None;
             if let Some(cursor) = cursors.0.shard(&id).get_mut(&id) {

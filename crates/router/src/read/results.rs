@@ -1,5 +1,7 @@
 //! What a cursor hands out, one batch at a time: a scan's documents, a pipeline's, or a list.
 
+use std::pin::pin;
+
 use bson::RawDocumentBuf;
 use waybill_catalog::Buckets;
 use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, trusted};
@@ -12,7 +14,7 @@ use super::tail::Tail;
 use super::watch::ChangeStream;
 use crate::error::{Cause, is_transient};
 use crate::operation::Operation;
-use crate::runtime::Pacer;
+use crate::runtime::{Pacer, TimeLimit};
 
 /// A document's type and index in the reply's array.
 const ELEMENT_BYTES: usize = 10;
@@ -138,15 +140,18 @@ impl Results {
     }
 
     /// Reads all the rest of a scan or a pipeline now. What memory cannot hold goes to the disk.
-    pub(super) async fn read_to_end(&mut self, operation: &mut Operation) -> Result<(), Cause> {
+    pub(super) async fn read_to_end(&mut self, operation: &mut Operation, limit: &TimeLimit) -> Result<(), Cause> {
         let (share, mut pacer) = (operation.share(), operation.worker.pacer());
         let (mut rest, mut held, mut spill_at) = (Buffer::default(), share.reserve(), LOAN_STEP_BYTES);
         loop {
-            let next = match (self.ready.pop()?, &mut self.aggregation) {
-                (Some(ready), _) => Ok(Some(ready)),
-                (None, Some(aggregation)) => aggregation.next(operation, &mut pacer).await,
-                (None, None) => self.found.next(operation, &mut pacer).await,
+            let next = async {
+                match (self.ready.pop()?, &mut self.aggregation) {
+                    (Some(ready), _) => Ok(Some(ready)),
+                    (None, Some(aggregation)) => aggregation.next(operation, &mut pacer).await,
+                    (None, None) => self.found.next(operation, &mut pacer).await,
+                }
             };
+            let next = limit.clone().apply(pin!(next)).await;
             if next.as_ref().is_err_and(|cause| !is_transient(cause.code)) {
                 self.failure = next.err();
                 break;
