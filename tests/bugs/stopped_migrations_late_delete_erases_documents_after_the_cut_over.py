@@ -12,30 +12,13 @@ of `Mirrors::start` in crates/backup/src/migrate/mirror.rs never call `join_chan
 
 With CONTROL=1 the `delete` arrives before the cut-over.
 """
-import socket
 import time
 
 from _cluster import poll, require, run
-from _late_messages import Gate, Relay
+from _late_messages import Gate, SlowLink
 from _streams import IS_CONTROL, Migration, two_clusters
 
 COUNT = 100
-
-
-class SlowLink(Relay):
-    """A caller's hanging up arrives a little after its last message, and not in the same instant."""
-
-    @staticmethod
-    def copy(source, sink, gate):
-        try:
-            while data := source.recv(1 << 20):
-                if gate:
-                    gate.let_pass(data)
-                sink.sendall(data)
-            time.sleep(3)
-            sink.shutdown(socket.SHUT_WR)
-        except OSError:
-            source.close()
 
 
 def finding():

@@ -3,6 +3,8 @@
 //! Invariant: a command that changes anything is repeated only once its earlier copy is harmless, since a router that is
 //! paused may run that at any later time. The copy's permit is revoked, and an insert is a retryable write besides.
 
+mod transactions;
+
 use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -49,6 +51,7 @@ pub(crate) struct Client {
     /// How many losses of groups the cluster had accepted when it gave that permit.
     losses: Option<i64>,
     stops_at_losses: bool,
+    uses_transactions: bool,
     /// See `only_while`.
     needed: Vec<String>,
     pub(crate) is_sharded: bool,
@@ -62,6 +65,8 @@ pub(crate) struct Client {
 pub(crate) struct Refusal {
     pub(crate) code: i32,
     message: String,
+    /// It aborted a transaction, which may be run again.
+    is_transient: bool,
 }
 
 /// Documents to insert together.
@@ -125,6 +130,7 @@ impl Client {
             permit: None,
             losses: None,
             stops_at_losses: false,
+            uses_transactions: false,
             needed: Vec::new(),
             is_sharded: deployment.is_sharded(),
             reply_limit: REPLY_LIMIT,
@@ -324,7 +330,6 @@ impl Client {
             "insert": collection,
             "ordered": ordered,
             "bypassDocumentValidation": !validated,
-            "writeConcern": {"w": "majority"},
         };
         if restores {
             command.append(cstr!("allowTwins"), true);
@@ -332,6 +337,9 @@ impl Client {
         // Only if need be, since older versions of MongoDB refuse it.
         if batch.documents.iter().any(|document| has_empty_timestamp(document)) {
             command.append(cstr!("bypassEmptyTsReplacement"), true);
+        }
+        if self.uses_transactions && !ordered {
+            return self.commit_each(database, (&command, cstr!("documents")), &batch.documents);
         }
         self.write(database, command, &batch.documents)
     }
@@ -345,15 +353,20 @@ impl Client {
         if filters.is_empty() {
             return Ok(());
         }
-        let deletes: bson::RawArrayBuf = filters.into_iter().map(|filter| rawdoc! {"q": filter, "limit": 1}).collect();
-        let command =
-            rawdoc! {"delete": collection, "deletes": deletes, "ordered": false, "writeConcern": {"w": "majority"}};
-        self.write(database, command, &[])?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
+        let deletes = Vec::from_iter(filters.into_iter().map(|filter| rawdoc! {"q": filter, "limit": 1}));
+        let mut command = rawdoc! {"delete": collection, "ordered": false};
+        let refusals = if self.uses_transactions {
+            self.commit_each(database, (&command, cstr!("deletes")), &deletes)
+        } else {
+            command.append(cstr!("deletes"), bson::RawArrayBuf::from_iter(deletes));
+            self.write(database, command, &[])
+        };
+        refusals?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
     }
 
     /// Carries out one statement of the command `update`, exactly once.
     pub(crate) fn update(&mut self, (database, collection): (&str, &str), statement: RawDocumentBuf) -> Result<()> {
-        let command = rawdoc! {"update": collection, "updates": [statement], "writeConcern": {"w": "majority"}};
+        let command = rawdoc! {"update": collection, "updates": [statement]};
         self.write(database, command, &[])?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
     }
 
@@ -364,6 +377,7 @@ impl Client {
         documents: &[RawDocumentBuf],
     ) -> Result<Vec<(usize, Refusal)>> {
         self.writes += 1;
+        command.append(cstr!("writeConcern"), rawdoc! {"w": "majority"});
         let is_retryable = self.has_retryable_writes()?;
         if is_retryable {
             command.append(cstr!("txnNumber"), self.writes);
@@ -391,7 +405,7 @@ impl Client {
     }
 
     /// A MongoDB server that stands alone has none.
-    fn has_retryable_writes(&mut self) -> Result<bool> {
+    pub(crate) fn has_retryable_writes(&mut self) -> Result<bool> {
         Ok(self.is_sharded || self.run(ADMIN, &rawdoc! {"hello": 1})?.get_str("setName").is_ok())
     }
 }
@@ -495,7 +509,12 @@ impl Refusal {
     }
 
     fn read(failure: &RawDocument) -> Self {
-        Self { code: failure.get_i32("code").unwrap_or(0), message: failure.get_str("errmsg").unwrap_or("").into() }
+        let mut labels = failure.get_array("errorLabels").into_iter().flatten().flatten();
+        Self {
+            code: failure.get_i32("code").unwrap_or(0),
+            message: failure.get_str("errmsg").unwrap_or("").into(),
+            is_transient: labels.any(|label| label.as_str() == Some("TransientTransactionError")),
+        }
     }
 }
 

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use bson::{Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
+use bson::spec::BinarySubtype;
+use bson::{Binary, Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
 use waybill_document::{IndexSpec, MetaField, field};
 use waybill_protocol::RESTORING_OPTION;
@@ -322,6 +323,22 @@ impl Definition {
         let filter = rawdoc! {"name": self.name.as_str(), "type": "view"};
         let views = client.all(&self.database, &rawdoc! {"listCollections": 1, "nameOnly": true, "filter": filter})?;
         if views.is_empty() { Ok(()) } else { self.drop(client) }
+    }
+
+    /// As `drop`, but even without a permit, a late copy spares a later collection of the name. That takes MongoDB 6.
+    pub(crate) fn drop_as_it_is(&self, client: &mut Client) -> Result<()> {
+        if client.is_waybill()? {
+            return self.drop(client);
+        }
+        let Some(found) = self.look_up(client)? else { return Ok(()) };
+        let Some(bytes) = found.uuid.clone().filter(|_| !found.is_time_series()) else { return self.drop(client) };
+        let uuid = Binary { subtype: BinarySubtype::Uuid, bytes };
+        match change(client, &self.database, doc! {"drop": &self.name, "collectionUUID": uuid}) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.drop(client),
+            // An earlier copy has run.
+            Err(error) if code_of(&error).is_some() && self.look_up(client)?.is_none() => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::field;
 
+use super::state::Exact;
 use super::survey::SCRATCH;
 use crate::client::{Batch, Client, InsertMode};
 use crate::definition::Definition;
@@ -39,15 +40,18 @@ struct Mirror {
 }
 
 impl Mirrors {
-    pub(super) fn start(sides: [&Deployment; 2], threads: u16, allows_twins: bool) -> Self {
+    /// If there are `sessions`, each thread writes in the transactions of one.
+    pub(super) fn start(sides: [&Deployment; 2], threads: u16, sessions: &[Exact], allows_twins: bool) -> Self {
         let (sender, jobs) = channel::<(Job, Sender<_>)>();
         let jobs = Arc::new(Mutex::new(jobs));
-        for number in 0..threads.into() {
+        for number in 0..usize::from(threads) {
+            let session = sessions.get(number).cloned();
             let (jobs, sides) = (jobs.clone(), sides.map(Deployment::clone));
             std::thread::spawn(move || -> Result<()> {
                 let (source, mut target) = (Client::new(&sides[0], number)?, Client::new(&sides[1], number)?);
                 // So the next run makes void whatever this thread leaves on its way.
                 target.join_changes(SCRATCH)?;
+                session.into_iter().for_each(|Exact(session)| target.write_in_transactions(session));
                 let mut mirror = Mirror { source, target, allows_twins };
                 loop {
                     let (job, outcome) = jobs.lock().recv()?;

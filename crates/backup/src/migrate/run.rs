@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use bson::{RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{Binary, RawDocumentBuf, Timestamp, Uuid, cstr, rawdoc};
 use waybill_client::Deployment;
 use waybill_document::field;
 
@@ -53,7 +53,11 @@ impl<'a> Migration<'a> {
         target.begin_changes(SCRATCH)?;
         let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
         file.state.token = Some(Exact(stream.token().clone()));
-        let (mirrors, now) = (Mirrors::start(sides, args.threads, target.is_waybill()?), Instant::now());
+        if !target.is_waybill()? && target.has_retryable_writes()? {
+            replace_sessions(&mut target, file, args.threads)?;
+        }
+        let (mirrors, now) =
+            (Mirrors::start(sides, args.threads, &file.state.sessions, target.is_waybill()?), Instant::now());
         let mut migration = Migration {
             args,
             file,
@@ -263,4 +267,13 @@ impl<'a> Migration<'a> {
         self.reported_at = Instant::now();
         Ok(())
     }
+}
+
+/// Makes void whatever an earlier run has on its way to MongoDB, and lets the next do the same.
+fn replace_sessions(target: &mut Client, file: &mut StateFile, threads: u16) -> Result<()> {
+    if !file.state.sessions.is_empty() {
+        target.end_transactions(&Vec::from_iter(file.state.sessions.iter().map(|it| it.0.clone())))?;
+    }
+    file.state.sessions = (0..threads).map(|_| Exact(rawdoc! {"id": Binary::from_uuid(Uuid::new())})).collect();
+    file.save()
 }

@@ -41,7 +41,7 @@ pub(super) fn align(
         if file.selection().excludes(&named(namespace)) {
             eprintln!("warning: {namespace} is no longer followed. The target keeps what it has of it.");
         } else {
-            named(namespace).drop(target)?;
+            named(namespace).drop_as_it_is(target)?;
         }
         file.state.collections.remove(namespace);
     }
@@ -91,7 +91,7 @@ fn align_one(
     }
     let zone_ranges = zones_to_carry(wanted, zones, target)?;
     record(file, &namespace, |carried| *carried = Carried::default())?;
-    wanted.drop(target)?;
+    wanted.drop_as_it_is(target)?;
     wanted.create_without_indexes(target)?;
     wanted.set_zone_ranges(target, zone_ranges)?;
     create_indexes(file, wanted, target)?;

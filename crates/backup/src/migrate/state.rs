@@ -34,6 +34,9 @@ pub(super) struct State {
     pub(super) is_cut_over: bool,
     /// What the source had at the cut-over.
     pub(super) compared: Option<Outlines>,
+    /// Those in which the latest run wrote to MongoDB.
+    #[serde(default)]
+    pub(super) sessions: Vec<Exact>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
