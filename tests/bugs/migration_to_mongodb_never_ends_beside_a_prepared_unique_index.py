@@ -23,7 +23,10 @@ def finding():
         migration = Migration(source.uri, target.uri, source.temp)
         if migration.run("--check") != 0:
             return False, "--check lists it"
-        return migration.is_stuck(), f"--check passed; the last cut-over said: {migration.last_words()}"
+        if migration.is_stuck():
+            return True, f"--check passed; the last cut-over said: {migration.last_words()}"
+        is_prepared = target.client().shop.invoices.index_information()["number_1"].get("prepareUnique", False)
+        return is_prepared == IS_CONTROL, f"it was cut over, and the target's index has prepareUnique: {is_prepared}"
 
 
 run(finding)

@@ -12,6 +12,7 @@ use waybill_protocol::RESTORING_OPTION;
 use crate::client::{ADMIN, Client, code_of, documents, may_pass};
 
 pub(crate) const LIFETIME: &str = "expireAfterSeconds";
+pub(crate) const PREPARE_UNIQUE: &str = "prepareUnique";
 /// With an ObjectId, or in MongoDB a UUID, the name of a collection in which `$out` gathers its results.
 pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
@@ -204,6 +205,19 @@ impl Definition {
                 let index = doc! {"name": index.get_str("name")?, LIFETIME: Bson::try_from(lifetime)?};
                 change(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
             }
+        }
+        Ok(())
+    }
+
+    /// Made from this, a collection takes the duplicates that are older than a `prepareUnique`, until `prepare_unique`.
+    pub(crate) fn without_prepare_unique(&self) -> Self {
+        Self { indexes: self.indexes.iter().map(|index| without(index, PREPARE_UNIQUE)).collect(), ..self.clone() }
+    }
+
+    pub(crate) fn prepare_unique(&self, client: &mut Client) -> Result<()> {
+        for index in self.secondary_indexes().filter(|it| it.get_bool(PREPARE_UNIQUE).unwrap_or(false)) {
+            let index = doc! {"name": index.get_str("name")?, PREPARE_UNIQUE: true};
+            change(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
         }
         Ok(())
     }

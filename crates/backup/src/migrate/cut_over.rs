@@ -1,7 +1,7 @@
 //! The end of a migration: comparing both sides, starting expiry, and saying that it is done.
 //!
 //! Invariant: it says so only if the source has not changed since before the comparison, and nothing here has changed the
-//! target since, but for its expiry. Until then the saved state is one from which any run resumes.
+//! target since, but for its expiry and `prepareUnique`. Until then the saved state is one from which any run resumes.
 
 use std::collections::BTreeSet;
 use std::thread;
@@ -62,6 +62,9 @@ pub(super) fn finish(
     let redefined = differences(&held, &outlines_in(&mut target, definitions)?);
     ensure!(redefined.is_empty(), "something else has changed {} in the target; run this again", listed(redefined));
 
+    if !is_for_waybill {
+        definitions.iter().try_for_each(|definition| definition.prepare_unique(&mut target))?;
+    }
     if start_expiry(file, definitions, &mut target)? {
         watch.confirm(is_for_waybill)?;
     }

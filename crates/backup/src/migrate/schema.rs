@@ -9,7 +9,7 @@ use waybill_document::{Code, field};
 use super::state::{Carried, Exact, StateFile};
 use super::survey::{obstacle, rehearse, zones_to_carry};
 use crate::client::{Client, code_of, may_pass};
-use crate::definition::{Definition, LIFETIME, without};
+use crate::definition::{Definition, LIFETIME, PREPARE_UNIQUE, without};
 use crate::key_zones::ZoneRanges;
 
 /// By namespace, all that is carried of a collection but its documents.
@@ -52,10 +52,13 @@ pub(super) fn align(
             definition.drop_if_view(target)?;
         }
     }
-    let mut waiting = Vec::new();
+    let (mut waiting, is_for_waybill) = (Vec::new(), target.is_waybill()?);
     for definition in wanted {
         // The source does the expiring until the cut-over, or the two would differ by their timing.
-        let aligned = align_one(file, &definition.without_expiry(), zones, target, replaces);
+        let lenient = definition.without_expiry();
+        // Waybill excuses the copy's inserts from that rule.
+        let lenient = if is_for_waybill { lenient } else { lenient.without_prepare_unique() };
+        let aligned = align_one(file, &lenient, zones, target, replaces);
         waiting.extend(aligned.with_context(|| format!("cannot carry {}", definition.namespace()))?);
     }
     Ok(waiting)
@@ -198,7 +201,7 @@ fn drop_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) 
         let is_as_wanted = given == wanted.secondary_indexes().find(|it| it.get_str("name").ok() == Some(&name));
         let is_as_made = known.listed_indexes.get(&name).is_none_or(|listed| *listed == index);
         // One that the target alone has may stay, unless it would refuse or delete what the source keeps.
-        let has_rule = ["unique", "prepareUnique"].iter().any(|flag| index.0.get_bool(flag).unwrap_or(false))
+        let has_rule = ["unique", PREPARE_UNIQUE].iter().any(|flag| index.0.get_bool(flag).unwrap_or(false))
             || field(&index.0, LIFETIME).is_some();
         let is_stray = given.is_none() && has_rule && !file.selection().excludes_index(&namespace, &index.0);
         if is_as_wanted && is_as_made && !is_stray || field(&index.0, "clustered").is_some() {
