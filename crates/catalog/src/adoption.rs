@@ -17,6 +17,18 @@ impl CollectionEntry {
         Self { moves: Moves { running: Vec::new(), turn: None, ..self.moves.clone() }, ..self.begin_drop() }
     }
 
+    /// For a group's copy of a collection that has no entry. It takes the name of `vacancy`.
+    pub fn adopted_over(&self, vacancy: &Self, held: &Collection) -> Result<Self> {
+        let placed = Self {
+            namespace: vacancy.namespace.clone(),
+            revision: self.revision.max(vacancy.revision),
+            retries_after: self.retries_after.max(vacancy.retries_after),
+            is_temporary: self.is_temporary && self.namespace == held.namespace,
+            ..self.clone()
+        };
+        placed.caught_up_with(held, &[])
+    }
+
     /// `held` is the latest definition in any group, and `copies` are the groups' copies of entries.
     ///
     /// A forgotten rename is undone, since its target may have been used again. Who owns a key is never guessed.

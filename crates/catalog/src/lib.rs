@@ -51,7 +51,7 @@ pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
 pub use lost::LostRanges;
 pub use moves::{Move, Moves, Turn};
-pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_of, next_spelling};
+pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_of, next_spelling, recovered_name};
 pub use options::Modification;
 pub use outline::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
 pub use rename::{Arrival, Departure, Replaced};

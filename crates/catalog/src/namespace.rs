@@ -1,6 +1,7 @@
 //! A namespace is a database's name, a dot, and a collection's or a view's name.
 
 use waybill_document::{Code, Error, Result};
+use waybill_protocol::CollectionId;
 
 /// Where a MongoDB server keeps its own log.
 pub const LOCAL_DATABASE: &str = "local";
@@ -22,6 +23,12 @@ pub fn check_namespace(namespace: &str) -> Result<()> {
 
 pub fn database_of(namespace: &str) -> &str {
     namespace.split_once('.').map_or(namespace, |(database, _)| database)
+}
+
+/// For a collection that a vouched catalog had forgotten, and whose own name has been used again.
+pub fn recovered_name(namespace: &str, id: CollectionId) -> String {
+    let suffix = format!("_recovered_{}", id.0);
+    format!("{}{suffix}", &namespace[..namespace.floor_char_boundary(NAMESPACE_BYTES_MAX - suffix.len())])
 }
 
 /// Refuses the names that MongoDB keeps for itself, where its tools would take documents for the server's own.

@@ -11,8 +11,8 @@ router that knew of neither found the forgotten one. It had an insert acknowledg
 **Fix.** A copy says in which term the catalog was known to have its collection, and a router takes none from before the latest vouching (`router/src/routing/copies.rs`).
 It also empties its own cache when it first hears from a primary of the new era. Then, once every group is well, it gives them new copies of all that the catalog still has.
 
-**Tests.** In `crates/router/tests/router/foundings.rs`: `a_collection_that_a_vouched_catalog_has_forgotten_does_not_come_back_in_its_elections`,
-`a_running_router_forgets_with_a_vouched_catalog` and `what_a_vouched_catalog_still_has_is_served_in_its_later_elections`. Each failed before its part of the fix.
+**Tests.** In `crates/router/tests/router/foundings.rs`: `a_collection_that_a_vouched_catalog_has_forgotten_is_the_same_for_every_router_in_its_elections`,
+`a_running_router_agrees_with_a_vouched_catalog` and `what_a_vouched_catalog_still_has_is_served_in_its_later_elections`. Each failed before its part of the fix.
 
 **Cost.** A new field in a copy, which changes the format, and a counter in the catalog. After a vouching, each router loads its routes again, and each entry is read and sent to its groups,
 by all the routers if they begin together. Until then a first use of a collection or a view waits for the catalog's election. Not measured.

@@ -135,7 +135,7 @@ impl Ddl {
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<Option<CollectionEntry>, Cause> {
         let namespace = &dropped.namespace;
-        if !self.want_vacancy(dropped).await? {
+        if self.adopt_unless_reconciled(namespace).await? || !self.want_vacancy(dropped).await? {
             return Ok(None);
         }
         self.admit_new_name(namespace).await?;
@@ -174,6 +174,7 @@ impl Ddl {
     }
 
     pub(super) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
+        self.adopt_unless_reconciled(namespace).await?;
         match self.drop_if(namespace, |_| true).await? {
             Some(dropped) => CollectionInfo::of(dropped.entry()).map(Some),
             None => self.drop_view(namespace).await.map(|()| None),

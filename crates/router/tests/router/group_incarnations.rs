@@ -317,7 +317,7 @@ fn routers_agree_wherever_a_move_loses_its_donor_its_router_and_the_catalog() {
 }
 
 #[test]
-fn a_collection_that_a_vouched_catalog_has_forgotten_does_not_come_back_in_its_elections() {
+fn a_collection_that_a_vouched_catalog_has_forgotten_is_the_same_for_every_router_in_its_elections() {
     let mut cluster = Cluster::new(1);
     let old = cluster.store_of(GroupId::CATALOG);
     fill(&mut cluster);
@@ -332,7 +332,7 @@ fn a_collection_that_a_vouched_catalog_has_forgotten_does_not_come_back_in_its_e
     cluster.pass(1500);
     cluster.elect(GroupId::CATALOG);
     cluster.finish(writing).unwrap();
-    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [2; 2]);
+    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [12; 2]);
 }
 
 #[test]
@@ -565,6 +565,18 @@ fn a_lost_donors_choice_is_not_recorded_against_its_recipients_word() {
     }
 }
 
+fn hold_up_adoption(cluster: &mut Cluster) {
+    cluster.lose(|_, it| {
+        if matches!(it, Request::Definition(DefinitionRequest::FetchCopy(_))) { Lose::Request } else { Lose::Nothing }
+    });
+}
+
+fn check_is_adopted(cluster: &mut Cluster) {
+    cluster.heal();
+    cluster.pass(10_000);
+    assert_eq!(found(cluster, 1).unwrap(), 10);
+}
+
 #[test]
 fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
@@ -578,9 +590,11 @@ fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
     cluster.start(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, other).await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
+    hold_up_adoption(&mut cluster);
     cluster.vouch_for(GroupId::CATALOG, old);
     cluster.pass(400_000);
     assert_eq!(documents(&cluster, owner), before);
+    check_is_adopted(&mut cluster);
 }
 
 #[test]
@@ -601,7 +615,11 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
     let noted = is_asked.clone();
     cluster.lose(move |_, it| {
         noted.set(noted.get() || matches!(it, Request::Definition(DefinitionRequest::Probe(_))));
-        if matches!(it, Request::Definition(DefinitionRequest::Probe(_))) { Lose::Request } else { Lose::Nothing }
+        if matches!(it, Request::Definition(DefinitionRequest::Probe(_) | DefinitionRequest::FetchCopy(_))) {
+            Lose::Request
+        } else {
+            Lose::Nothing
+        }
     });
     cluster.pass_until(|_| is_asked.get());
     while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
@@ -609,9 +627,10 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
     {
         cluster.pass(100);
     }
-    cluster.heal();
+    hold_up_adoption(&mut cluster);
     cluster.pass(400_000);
     assert_eq!(cluster.rows(G0, Table::Documents, &[]), before);
+    check_is_adopted(&mut cluster);
 }
 
 #[test]
@@ -632,9 +651,11 @@ fn nor_on_that_of_one_whose_removal_the_catalog_has_forgotten_too() {
     cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
+    hold_up_adoption(&mut cluster);
     cluster.vouch_for(GroupId::CATALOG, old);
     cluster.pass(400_000);
     assert_eq!(cluster.rows(G0, Table::Documents, &[]), before);
+    check_is_adopted(&mut cluster);
 }
 
 #[test]
@@ -664,7 +685,7 @@ fn but_it_still_tells_a_recipient_of_a_drop() {
 }
 
 #[test]
-fn a_running_router_forgets_with_a_vouched_catalog() {
+fn a_running_router_agrees_with_a_vouched_catalog() {
     let mut cluster = Cluster::new(1);
     let old = cluster.store_of(GroupId::CATALOG);
     fill(&mut cluster);
@@ -672,7 +693,7 @@ fn a_running_router_forgets_with_a_vouched_catalog() {
     for router in 0..3 {
         cluster.run(router, async |client| client.write(insert(rawdoc! {})).await).unwrap();
     }
-    assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [3; 3]);
+    assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [13; 3]);
 }
 
 #[test]
@@ -700,7 +721,7 @@ fn what_a_vouched_catalog_still_has_is_served_in_its_later_elections() {
 
         cluster.lose_primary(GroupId::CATALOG);
         let count = async |it: Client| it.begin().await?.count(SOME, query(rawdoc! {}), 0, None).await;
-        assert_eq!(found(&mut cluster, 2).unwrap(), if is_forgotten { 10 } else { 11 });
+        assert_eq!(found(&mut cluster, 2).unwrap(), 11);
         assert_eq!(cluster.run(2, count).unwrap(), 2);
     }
 }

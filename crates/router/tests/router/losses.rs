@@ -1461,7 +1461,6 @@ fn a_loss_that_a_vouched_catalog_has_forgotten_lets_nothing_run_again_or_be_call
         assert_ne!(status_or_code(&mut cluster, router, id(2)), Ok(Status::Aborted));
     }
     accept_loss_of(&mut cluster, G2);
-    restock(&mut cluster);
     assert_eq!((send_without_key(&mut cluster, 1), cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
     for router in 0..3 {
         assert_eq!(status_or_code(&mut cluster, router, id(2)), Err(Code::OutcomeUnknown));

@@ -261,3 +261,69 @@ fn an_unfinished_sharding_does_not_make_a_group_wait_for_another() {
     cluster.elect(G1);
     cluster.finish(sharding).unwrap();
 }
+
+fn count_of(cluster: &mut Cluster, namespace: &'static str) -> u64 {
+    cluster.run(1, async move |it| it.begin().await?.count(namespace, query(rawdoc! {}), 0, None).await).unwrap()
+}
+
+#[test]
+fn a_catalog_takes_back_a_collection_whose_making_it_forgot() {
+    for is_one_silent in [false, true] {
+        let mut cluster = Cluster::new(4);
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            (0..3).for_each(|site| put(cluster, 0, rawdoc! { "_id": site, "site": site }));
+            index(cluster, rawdoc! { "key": { "site": 1 }, "name": "site" }).unwrap();
+            let key = bytes(rawdoc! { "site": 1 });
+            cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+            move_site(cluster, 0, "g1");
+            is_one_silent.then(|| cluster.lose_primary(GroupId(3)));
+            cluster.pass(2000);
+        });
+        put(&mut cluster, 1, rawdoc! { "_id": 7 });
+        assert_eq!(ids(&mut cluster, 2, rawdoc! {}), [0, 1, 2, 7]);
+    }
+}
+
+#[test]
+fn but_not_one_that_was_dropped_though_a_group_still_holds_it() {
+    for forgets_drop in [false, true] {
+        let mut cluster = Cluster::new(2);
+        let mut catalog = cluster.store_of(CATALOG);
+        put(&mut cluster, 0, rawdoc! { "_id": 0 });
+        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        cluster.pass(500);
+        let owner = cluster.store_of(G1);
+        drop_stock(&mut cluster);
+        if forgets_drop {
+            put(&mut cluster, 0, rawdoc! { "_id": 1 });
+            drop_stock(&mut cluster);
+            cluster.pass(500);
+            catalog = cluster.store_of(CATALOG);
+            cluster.lose_primary(CATALOG);
+            cluster.vouch_for(G1, owner);
+        }
+        cluster.vouch_for(CATALOG, catalog);
+        cluster.pass(3000);
+        assert_eq!([STOCK, "freight.stock_recovered_16"].map(|name| count_of(&mut cluster, name)), [0, 0]);
+    }
+}
+
+#[test]
+fn a_forgotten_collection_follows_a_dropped_one_and_stands_beside_a_living_one() {
+    for is_renamed in [false, true] {
+        let mut cluster = Cluster::new(2);
+        put(&mut cluster, 0, rawdoc! { "_id": 0 });
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            let rename = async |it: Client| it.begin().await?.rename_collection(STOCK, "freight.old", false).await;
+            if is_renamed {
+                cluster.run(0, rename).unwrap()
+            } else {
+                drop_stock(cluster)
+            }
+            (1..3).for_each(|id| put(cluster, 0, rawdoc! { "_id": id }));
+        });
+        cluster.pass(3000);
+        let counts = [STOCK, "freight.stock_recovered_17"].map(|name| count_of(&mut cluster, name));
+        assert_eq!(counts, if is_renamed { [1, 2] } else { [2, 0] });
+    }
+}

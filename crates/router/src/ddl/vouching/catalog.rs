@@ -3,12 +3,12 @@
 //! Invariant: until all have been adopted, no entry changes before its own groups have been asked. Otherwise one version
 //! could come to mean two definitions, and no group could tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Stage};
+use waybill_catalog::{CollectionEntry, Route, Stage};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, GroupId, NameHash, Occupancy, request};
+use waybill_protocol::{Collection, CollectionId, CollectionRef, GroupId, NameHash, Occupancy, request};
 
 use crate::ddl::Ddl;
 use crate::error::Cause;
@@ -20,7 +20,9 @@ impl Ddl {
             versions.insert(group, self.versions_in(group).await?);
         }
         let (groups, mut outcome) = (Vec::from_iter(versions.keys().copied()), Ok(()));
+        let mut unlisted = BTreeSet::from_iter(versions.values().flat_map(BTreeMap::keys).copied());
         for listed in self.read_entries_at(None, rawdoc! { "stage": { "$nin": ["dropping", "dropped"] } }).await? {
+            unlisted.remove(&listed.id);
             let may_be_behind = versions.iter().any(|(group, held)| match held.get(&listed.id) {
                 Some(&version) => version > listed.version,
                 None => listed.layout.groups().contains(group),
@@ -29,7 +31,7 @@ impl Ddl {
                 outcome = outcome.and(self.catch_up(&listed, &groups).await);
             }
         }
-        outcome
+        outcome.and(self.adopt_unlisted(&groups, Vec::from_iter(unlisted)).await.map(drop))
     }
 
     /// The catalog may have forgotten a removal that this router knows of. Such a group had given everything away.
@@ -49,18 +51,47 @@ impl Ddl {
 
     /// Whether `next` must not be stored, since the entry that it follows was behind its groups.
     pub(in crate::ddl) async fn follows_forgotten(&self, next: &CollectionEntry) -> Result<bool, Cause> {
-        let may_be_behind = self.reconciliation_of(GroupId::CATALOG).is_none() && next.stage != Stage::Dropping;
-        Ok(may_be_behind && Box::pin(self.adopt_forgotten(&next.namespace)).await?)
+        Ok(next.stage != Stage::Dropping && self.adopt_unless_reconciled(&next.namespace).await?)
+    }
+
+    /// Whether the entry has changed.
+    pub(in crate::ddl) async fn adopt_unless_reconciled(&self, namespace: &str) -> Result<bool, Cause> {
+        Ok(self.reconciliation_of(GroupId::CATALOG).is_none() && Box::pin(self.adopt_forgotten(namespace)).await?)
     }
 
     /// Whether the entry has changed. It does without any group that is down and has no part in the collection.
     pub(in crate::ddl) async fn adopt_forgotten(&self, namespace: &str) -> Result<bool, Cause> {
-        let Some(route) = self.load_route(namespace).await?.filter(|route| route.entry().is_served()) else {
-            return Ok(false);
+        let (route, mut groups) = (self.load_route(namespace).await?, self.groups_that_remain().await?);
+        let entry = route.as_deref().map(Route::entry).filter(|entry| entry.stage != Stage::Dropped);
+        let is_needed = |group| entry.is_some_and(|entry| entry.involves(group)) && !self.is_usurped(group);
+        groups.retain(|&group| !self.is_troubled(group) || is_needed(group));
+        match entry {
+            Some(entry) => Ok(entry.is_served() && self.adopt_from(&groups, entry).await?),
+            None => self.adopt_by_name(&groups, namespace).await,
+        }
+    }
+
+    /// The group's copy of this collection's entry, even if it holds another of the same name.
+    pub(super) async fn copy_of(&self, group: GroupId, held: &Collection) -> Result<Option<CollectionEntry>, Cause> {
+        let copy = match self.copy_in(group, &held.namespace, None).await? {
+            Some(other) if other.id != held.id => {
+                self.copy_in(group, &held.namespace, Some(other.id_in_groups())).await?
+            }
+            copy => copy,
         };
-        let mut groups = self.groups_that_remain().await?;
-        groups.retain(|&group| !self.is_troubled(group) || route.entry().involves(group) && !self.is_usurped(group));
-        self.adopt_from(&groups, route.entry()).await
+        Ok(copy.filter(|copy| copy.id == held.id && copy.is_served()))
+    }
+
+    /// The latest entry of that name which the group has been given, `except` for one collection's.
+    pub(super) async fn copy_in(
+        &self,
+        group: GroupId,
+        namespace: &str,
+        except: Option<CollectionId>,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        let known = except.map(|id| CollectionRef { id, version: u64::MAX });
+        let copy = self.call(group, request::FetchCopy { name: NameHash::of(namespace), known }, None).await?;
+        copy.map(|copy| CollectionEntry::from_document(trusted(&copy.entry))).transpose()
     }
 
     async fn adopt_from(&self, groups: &[GroupId], entry: &CollectionEntry) -> Result<bool, Cause> {
@@ -69,14 +100,11 @@ impl Ddl {
             match self.holding(group, entry.id).await? {
                 Some(held) if held.collection.version > entry.version => {
                     let definition = self.definition_in(group, entry.id).await?;
-                    let fetch = request::FetchCopy { name: NameHash::of(&definition.namespace), known: None };
-                    if let Some(copy) = self.call(group, fetch, None).await? {
-                        copies.push(CollectionEntry::from_document(trusted(&copy.entry))?);
-                    }
+                    copies.extend(self.copy_of(group, &definition).await?);
                     later.push(definition);
                 }
                 None if self.has_dropped(group, entry).await? => {
-                    return self.adopt(entry, &entry.found_dropped()).await.map(|()| true);
+                    return self.adopt(entry, &entry.found_dropped()).await.map(|_| true);
                 }
                 _ => {}
             }
@@ -90,15 +118,17 @@ impl Ddl {
         Ok(true)
     }
 
-    async fn has_dropped(&self, group: GroupId, entry: &CollectionEntry) -> Result<bool, Cause> {
+    pub(super) async fn has_dropped(&self, group: GroupId, entry: &CollectionEntry) -> Result<bool, Cause> {
         let first = CollectionRef { id: entry.id, version: 1 };
         Ok(entry.stage != Stage::Provisional
             && entry.layout.groups().contains(&group)
             && self.probe(group, first, false, self.floor()).await? == Occupancy::Dropped)
     }
 
-    async fn adopt(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<(), Cause> {
-        if self.replace_entry(entry.revision, next).await? {
+    /// False if `entry` has changed.
+    pub(super) async fn adopt(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
+        let is_stored = self.replace_entry(entry.revision, next).await?;
+        if is_stored {
             tracing::warn!(
                 namespace = next.namespace,
                 "the catalog had forgotten a change, and has taken it from the groups"
@@ -106,6 +136,6 @@ impl Ddl {
             self.call_each(&next.holders(), |_| next.install()).detach();
             self.resume_index_builds(next);
         }
-        Ok(())
+        Ok(is_stored)
     }
 }

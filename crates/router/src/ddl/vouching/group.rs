@@ -9,13 +9,12 @@ use futures::future::join_all;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage};
 use waybill_protocol::{Collection, CollectionRef, GroupId, Install, request};
 
+use super::FENCED_VERSION;
 use crate::ddl::Ddl;
 use crate::error::Cause;
 
 /// An index that takes longer is finished in the background.
 const BUILD_PATIENCE: Duration = Duration::from_millis(200);
-/// Above any that a route can have.
-const FENCED_VERSION: u64 = 1 << 40;
 
 impl Ddl {
     /// The catalog comes first. Otherwise the group could take writes to a range that the catalog then learns has moved.

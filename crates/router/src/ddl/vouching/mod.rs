@@ -6,6 +6,7 @@
 //! Any router may do it, several at once, and from any point. The catalog notes that it has been done.
 
 mod catalog;
+mod creations;
 mod group;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use crate::runtime::lock;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Above any that a route can have.
+const FENCED_VERSION: u64 = 1 << 40;
 
 /// The latest of each group that this router knows of.
 #[derive(Default)]
