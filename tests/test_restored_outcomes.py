@@ -211,6 +211,29 @@ def test_a_backup_without_outcomes_leaves_the_question_refused():
         assert status(client, earlier) == "aborted"
 
 
+def test_a_backups_marks_last_only_while_its_documents_are_in_place(tmp_path):
+    with running() as (cluster, client):
+
+        def restore(day, *flags):
+            waybill("restore", "--uri", cluster.uri, "--from", tmp_path / day, *flags)
+
+        client.shop.invoices.insert_one({})
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "monday")
+        identity = bill(cluster, new_id(), "later")
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "tuesday")
+        restore("monday", "--drop")
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "wednesday")
+        restore("tuesday", "--drop")
+        restore("wednesday", "--collection", "shop.invoices", "--rename", "shop.invoices=shop.before")
+        assert status(client, identity) == "committed"
+        for flags in ["--collection", "shop.invoices"], []:
+            restore("wednesday", "--drop", *flags)
+            with fails(OUTCOME_UNKNOWN):
+                status(client, identity)
+            restore("tuesday", "--drop")
+            assert status(client, identity) == "committed"
+
+
 @pytest.fixture
 def guarded():
     """Starts a cluster with logins, and gives a way to log in to it."""

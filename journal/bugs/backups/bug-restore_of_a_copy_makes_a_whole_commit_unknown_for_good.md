@@ -1,6 +1,6 @@
 # Restoring a copy can make a whole commit unknown for good
 
-*2027-01-09 · backups · open*
+*2027-01-09 · backups · fixed*
 
 **Found by** the independent check of the fixes to restores, 2027-01-09.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Outcomes::restore sends marks with a partial restore; marks_made_good_by skips marks that came with a backup.
 
-**Fix.** None has been tried yet.
+**Fix.** A partial restore brings its backup's marks only if it replaces a collection. A whole one takes back, from its own commits, the marks that other backups brought. A restore that replaces reads the file of outcomes once more.
 
-**Test.** [The script](../../../tests/bugs/restore_of_a_copy_makes_a_whole_commit_unknown_for_good.py), as an expected failure.
+**Test.** [The script](../../../tests/bugs/restore_of_a_copy_makes_a_whole_commit_unknown_for_good.py), and `test_a_backups_marks_last_only_while_its_documents_are_in_place`.

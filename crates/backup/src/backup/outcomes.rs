@@ -17,6 +17,7 @@ use crate::client::{ADMIN, Batch, Client, code_of};
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
 const WRITTEN: &str = "written";
+const ERASED_BY: &str = "erasedBy";
 /// The `_id` of the marker which says that a backup's outcomes are incomplete.
 const INCOMPLETE: &str = "unknown";
 
@@ -36,11 +37,14 @@ enum Sent {
     Certain,
     /// Those that are certain, but only so that they are not marked.
     Spared,
+    /// All but the marks of erasure.
+    Unmarked,
+    OnlyMarks,
 }
 
 impl Outcomes<'_> {
     /// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
-    /// they are restored as possible, and not as certain.
+    /// they are restored as possible, and not as certain. The backup's marks wait for `mark_erased`, since a copy erases nothing.
     pub(super) fn restore(self, client: &mut Client, is_partial: bool) -> Result<()> {
         if self.manifest.outcomes.is_none() {
             eprintln!(
@@ -54,13 +58,15 @@ impl Outcomes<'_> {
             true if !self.are_of_this_cluster(client)? => Sent::AllInDoubt,
             // So may this cluster's own, once it has lost a group.
             true if !Losses::fetch(client)?.0.is_empty() => Sent::Spared,
-            _ => Sent::All,
+            true => Sent::Unmarked,
+            false => Sent::All,
         };
         self.send(client, sent)
     }
 
-    /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not in the backup.
+    /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not whole in the backup.
     pub(super) fn mark_erased(self, client: &mut Client) -> Result<()> {
+        self.send(client, Sent::OnlyMarks)?;
         page_through(client, &rawdoc! {"markErasedOutcomes": self.name()})
     }
 
@@ -118,10 +124,14 @@ impl Outcomes<'_> {
                 }
             }
             let is_certain = outcome.get_bool("certain").unwrap_or(false);
+            let is_wanted = match sent {
+                Sent::All => true,
+                Sent::AllInDoubt | Sent::Unmarked => !outcome.contains_key(ERASED_BY),
+                Sent::OnlyMarks => outcome.contains_key(ERASED_BY),
+                Sent::Certain | Sent::Spared => is_certain,
+            };
             // The cluster that had the loss knows which outcomes that has put in doubt.
-            if are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE)
-                || matches!(sent, Sent::Certain | Sent::Spared) && !is_certain
-            {
+            if !is_wanted || are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) {
                 return Ok(None);
             }
             outcome.insert("backup", &name);

@@ -82,10 +82,13 @@ impl Replays {
     }
 
     /// The marks that `backup` makes good, once it has been restored: those of all harm `since` its time, or with none only its own.
-    /// One that came with a backup is dated by another clock.
+    /// One that came with another backup speaks of data that this one has replaced.
     pub(crate) fn marks_made_good_by(backup: &str, since: Option<Timestamp>) -> RawDocumentBuf {
         match since {
-            Some(time) => rawdoc! { "erasedAt": { "$gt": time.0.cast_signed() }, "backup": { "$exists": false } },
+            Some(time) => rawdoc! { "$or": [
+                { "erasedAt": { "$gt": time.0.cast_signed() }, "backup": { "$exists": false } },
+                { "erasedAt": { "$exists": true }, "backup": { "$exists": true, "$ne": backup } },
+            ] },
             None => rawdoc! { "erasedBy": Erasure::AllBeforeLoss(Timestamp::ZERO).describe(backup) },
         }
     }
