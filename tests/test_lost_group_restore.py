@@ -207,6 +207,20 @@ def test_a_repair_calls_a_transaction_committed_only_while_it_is_whole(own, tmp_
         assert statuses() == ["committed"] * 4
 
 
+def test_a_repair_in_a_restored_cluster_does_too(own, tmp_path):
+    cluster, client = own
+    collections = [laid_out(client, name, "_id", ["g0", "g1"]) for name in ("shipments", "invoices")]
+    identity = commit_alone(client, lambda it: [collection.insert_one({"_id": 11}, session=it) for collection in collections])
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    waybill("restore", "--uri", cluster.uri, "--from", tmp_path, "--drop")
+    for collection in collections:
+        client.admin.command("moveChunk", collection.full_name, find={"_id": 11}, to="g1")
+    with losing(cluster, client, "g1"):
+        for collection, expected in zip(collections, ["unknown", "committed"], strict=True):
+            repair(cluster, tmp_path, "--collection", collection.full_name)
+            assert status_or_unknown(client, identity) == expected
+
+
 def commit_alone(client, work):
     """In a session that is not used again, so that its router remembers it."""
     with client.start_session() as session:

@@ -102,10 +102,10 @@ impl Outcomes<'_> {
 
     /// Once every document of the backup that has been lost is back.
     pub(super) fn confirm_repaired(self, client: &mut Client) -> Result<()> {
-        if !self.are_of_this_cluster(client)? {
-            return Ok(());
+        // Another cluster's commits are whole only if a restore of all of this backup has brought them.
+        if self.are_of_this_cluster(client)? {
+            self.send(client, Sent::Certain)?;
         }
-        self.send(client, Sent::Certain)?;
         page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name()})
     }
 

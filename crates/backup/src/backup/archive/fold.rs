@@ -2,7 +2,7 @@
 //!
 //! Invariant: the same base and time give the same bytes. An interrupted restore knows what it has loaded by their sums.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -20,6 +20,7 @@ use super::stream::{collection_of, time_of};
 use super::update::Version;
 use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
+use crate::backup::lost_group::Inventory;
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
@@ -44,7 +45,6 @@ type Wanted<'a> = BTreeMap<u64, &'a Definition>;
 struct Twins(Vec<Version>);
 
 /// `choices` are as for `--collection`. With none, it has every collection. It has only this share of their documents.
-/// Gives the identities of all the collections of that time, chosen or not.
 pub(in crate::backup) fn fold(
     archive: &Archive,
     moment: Moment,
@@ -53,10 +53,10 @@ pub(in crate::backup) fn fold(
     out: &Path,
     jobs: u16,
     problems: &Problems,
-) -> Result<BTreeSet<String>> {
+) -> Result<Inventory> {
     let point = moment.locate(archive, jobs)?;
     let listed = collections_at(archive, &point)?;
-    let identities = listed.iter().filter_map(|it| it.identity.clone()).collect();
+    let inventory = listed.iter().map(|it| (it.definition.namespace(), it.identity.clone())).collect();
     let chosen = choose(listed, choices)?;
     let users_and_roles = users_and_roles_at(archive, &point)?;
     let wanted: Wanted = chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, &it.definition))).collect();
@@ -86,7 +86,7 @@ pub(in crate::backup) fn fold(
     let balancer = point.last_early.balancer;
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
     sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
-    sums.write(out).map(|()| identities)
+    sums.write(out).map(|()| inventory)
 }
 
 /// Leaves out what a `$out` or a restore had half written.

@@ -13,7 +13,7 @@ mod loss;
 mod namesakes;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -55,14 +55,16 @@ pub(super) struct Repair<'a> {
     pub(super) directory: &'a Path,
     pub(super) sums: &'a Sums,
     pub(super) manifest: &'a Manifest,
-    /// Of all the backup's collections, chosen or not.
-    pub(super) identities: BTreeSet<String>,
+    pub(super) inventory: Inventory,
     /// The operator has named the collections, so one that has been replaced is restored all the same.
     pub(super) goes_by_name: bool,
     pub(super) jobs: u16,
     pub(super) progress: Progress,
     pub(super) tally: Tally,
 }
+
+/// The namespace and identity of each of the backup's collections, chosen or not.
+pub(super) type Inventory = BTreeMap<String, Option<String>>;
 
 /// The documents that are not put back.
 #[derive(Default)]
@@ -81,9 +83,7 @@ impl<'a> Repair<'a> {
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
         let outcomes = Outcomes { directory: self.directory, sums: self.sums, manifest: self.manifest };
         let is_planned = |loss: &Loss| plan.iter().any(|(it, _)| std::ptr::eq(*it, loss));
-        let leaves_some = losses
-            .iter()
-            .any(|it| self.identities.contains(&it.identity) && !it.is_marked(REPAIRED) && !is_planned(it));
+        let leaves_some = self.of_backup(&losses).any(|it| !it.is_marked(REPAIRED) && !is_planned(it));
         let lost_at = losses.iter().map(|loss| loss.time).min().context("no loss is on record")?;
         client.begin_changes(STAGING)?;
         outcomes.bar_repeats(client)?;
@@ -101,7 +101,7 @@ impl<'a> Repair<'a> {
         })?;
         counts.check_none_since(client).context("the restore is UNFINISHED; run it again, for that group too")?;
         let (_, by_now) = self.find_losses(client, &[])?;
-        if by_now.iter().all(|loss| !self.identities.contains(&loss.identity) || self.has_made_whole(loss)) {
+        if self.of_backup(&by_now).all(|loss| self.has_made_whole(loss)) {
             outcomes.confirm_repaired(client).context("the restore is UNFINISHED; run it again to finish it")?;
         }
         groups.iter().try_for_each(|group| self.release_deletions(client, group, &losses, &finished))?;
@@ -133,6 +133,17 @@ impl<'a> Repair<'a> {
             losses.append(&mut own);
         }
         Ok((counts, losses))
+    }
+
+    /// Those that may have taken some of the backup's documents. A restore gives a collection a new identity, so a name counts too,
+    /// unless the backup's collection of that name is known to live under another.
+    fn of_backup<'b>(&'b self, losses: &'b [Loss]) -> impl Iterator<Item = &'b Loss> {
+        let identities = BTreeSet::from_iter(self.inventory.values().flatten());
+        let living = BTreeSet::from_iter(losses.iter().map(|loss| &loss.identity));
+        losses.iter().filter(move |loss| {
+            let has_gone = |identity: &Option<String>| identity.as_ref().is_none_or(|it| !living.contains(it));
+            identities.contains(&loss.identity) || self.inventory.get(&loss.namespace()).is_some_and(has_gone)
+        })
     }
 
     /// A group's latest loss may be made good again, from a better backup. An earlier one is over once it has been repaired.

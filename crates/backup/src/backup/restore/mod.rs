@@ -11,7 +11,6 @@ mod plan;
 mod publishing;
 mod staging;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,7 +21,7 @@ use self::publishing::publish;
 use self::staging::Staging;
 use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
-use super::lost_group::{Repair, Tally};
+use super::lost_group::{Inventory, Repair, Tally};
 use super::manifest::Manifest;
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
@@ -102,7 +101,7 @@ impl RestoreArgs {
                 "{} is an archive: give --to-time, or --list-times",
                 self.from.display()
             );
-            return self.restore_directory(&refusal, BTreeSet::new());
+            return self.restore_directory(&refusal, Inventory::new());
         }
         let archive = Archive::open(&self.from, self.key_file.as_deref()).context(refusal.clone())?;
         let Some(moment) = self.to_time else {
@@ -115,18 +114,18 @@ impl RestoreArgs {
         );
         let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
         let problems = Problems::default();
-        let identities = fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs, &problems)
+        let inventory = fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs, &problems)
             .context(refusal.clone())?;
-        Self { from: folded.path().into(), ..self }.restore_directory(&refusal, identities)?;
+        Self { from: folded.path().into(), ..self }.restore_directory(&refusal, inventory)?;
         problems.verdict()
     }
 
-    /// `identities` are of any collections of that time which the directory may leave out.
-    fn restore_directory(self, refusal: &str, mut identities: BTreeSet<String>) -> Result<()> {
+    /// `inventory` has any collections of that time which the directory may leave out.
+    fn restore_directory(self, refusal: &str, mut inventory: Inventory) -> Result<()> {
         let refused = || refusal.to_owned();
         let sums = Sums::read(&self.from).with_context(refused)?;
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
-        identities.extend(manifest.collections.iter().filter_map(|it| it.identity.clone()));
+        inventory.extend(manifest.collections.iter().map(|it| (it.namespace(), it.identity.clone())));
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         if !self.collection.is_empty() {
             manifest.keep_only(&self.collection)?;
@@ -163,7 +162,7 @@ impl RestoreArgs {
                 directory,
                 sums,
                 manifest,
-                identities,
+                inventory,
                 goes_by_name,
                 jobs: self.jobs,
                 progress,
