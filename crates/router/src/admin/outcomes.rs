@@ -43,7 +43,11 @@ impl Operation {
         perform!(self, async {
             let (time, worker) = (self.snapshot_time().ok(), &self.worker);
             let (documents, next) = match Place::from_resume(resume)? {
-                Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
+                Place::Group(group, resume) if time.is_some() => self.list_in_group(group, resume, time).await?,
+                Place::Group(group, resume) => {
+                    let (committed, next) = self.list_in_group(group, resume, None).await?;
+                    (Admin::of(worker).surely_whole(committed).await?, next)
+                }
                 Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
                     Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
                     None => {
@@ -131,10 +135,7 @@ impl Operation {
                 None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
                 None => time.map(|_| Place::Lost(None)),
             };
-            let describe = |blocks: &[Outcomes]| {
-                let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
-                named(&session_prefix(blocks[0].session), &rawdoc! { "certain": time.is_none(), "blocks": listed })
-            };
+            let describe = |blocks| describe_session(blocks, time.is_none());
             return Ok((blocks.chunk_by(|a, b| a.session == b.session).map(describe).collect(), next));
         }
     }
@@ -215,6 +216,22 @@ impl Operation {
 }
 
 impl Admin {
+    /// While some lost documents have not been put back, any transaction from before a loss may be here only in part.
+    async fn surely_whole(&self, committed: Vec<Document>) -> Result<Vec<Document>, Cause> {
+        if !self.has_unrepaired_loss().await? {
+            return Ok(committed);
+        }
+        let mut whole = Vec::new();
+        for listing in &committed {
+            let mut blocks = Vec::new();
+            for block in blocks_in(listing)? {
+                blocks.push(self.without_transactions_before_loss(block).await?);
+            }
+            whole.push(describe_session(&blocks, true));
+        }
+        Ok(whole)
+    }
+
     pub(super) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
         self.load_groups().await?;
         let directory = self.directory();
@@ -241,6 +258,11 @@ impl Admin {
         let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
         self.call_each(&groups, |_| request::Restores(batches)).all().await
     }
+}
+
+fn describe_session(blocks: &[Outcomes], are_certain: bool) -> Document {
+    let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
+    named(&session_prefix(blocks[0].session), &rawdoc! { "certain": are_certain, "blocks": listed })
 }
 
 fn unknown_marker(backup: Option<Timestamp>) -> bson::RawDocumentBuf {

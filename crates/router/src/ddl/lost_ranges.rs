@@ -112,6 +112,12 @@ impl Ddl {
         Ok(entry.is_temporary && !self.read_catalog(Counters, records).await?.is_empty())
     }
 
+    pub(crate) async fn has_unrepaired_loss(&self) -> Result<bool, Cause> {
+        let records = rawdoc! { "_id": { "$gt": PREFIX, "$lt": "lost/" }, "progress.repaired": { "$exists": false } };
+        Ok(self.group_incarnations().has_successors()
+            && !self.read_catalog_page(Counters, records, 1).await?.is_empty())
+    }
+
     /// For a lost group's entry, before its successor is listed.
     pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await

@@ -140,6 +140,10 @@ impl Replays {
         removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)).collect()
     }
 
+    pub(crate) async fn without_transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
+        Ok(without(&block, &[self.transactions_before_loss(block.clone()).await?]))
+    }
+
     /// A session's numbers run in order, so all beneath one that may precede the loss do too.
     async fn transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
         let names = self.names_in_ledgers(block.session);

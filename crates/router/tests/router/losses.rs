@@ -1290,6 +1290,24 @@ fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
     assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Committed), Ok(Status::Aborted), Ok(Status::Aborted)]);
 }
 
+#[test]
+fn nor_is_it_certain_of_a_transaction_that_a_loss_has_halved() {
+    let mut cluster = Cluster::with_stock();
+    let transfer = |cluster: &mut Cluster, number| {
+        cluster.write_in(0, numbered(1, number), vec![add(0, 1), add(2, -1)]).unwrap();
+        cluster.commit(0, numbered(1, number), None).unwrap();
+        cluster.pass(500);
+    };
+    transfer(&mut cluster, 1);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass(3000);
+    transfer(&mut cluster, 2);
+    let mut restored = restored_from(&mut cluster);
+    let statuses = [1, 2].map(|number| restored_status(&mut restored, numbered(1, number)));
+    assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Committed)]);
+}
+
 /// Java's driver once began at that number. Only the lost group had heard of it.
 #[test]
 fn nor_a_write_whose_number_was_zero() {
