@@ -121,13 +121,6 @@ impl CollectionEntry {
         Ok(next)
     }
 
-    /// Turning it off calls off the balancer's moves.
-    pub fn with_balancing(&self, is_on: bool) -> Self {
-        let is_ended = |running: &Move| !is_on && !running.by_hand;
-        let next = if self.moves.running.iter().any(is_ended) { self.without_moves(is_ended) } else { self.revised() };
-        Self { is_balancing_off: !is_on, ..next }
-    }
-
     /// Fails if the move would take a key zone's keys to a group outside it.
     pub fn check_zones(&self, moving: &Move, groups: &[GroupEntry]) -> Result<()> {
         if !self.is_zoned() || !Rule::KeepInZone.holds() {

@@ -122,6 +122,10 @@ impl Coordinator {
             listed = self.load_groups().await?;
             shown = shown.max(self.canvass_unasked(id, &mut asked, sought).await?);
         }
+        if shown != Shown::Commit {
+            // It alone has the writes to `config`.
+            shown = shown.max(self.canvass(id, &[GroupId::CATALOG], false, sought).await?);
+        }
         if shown == Shown::Commit {
             return Ok(false);
         }

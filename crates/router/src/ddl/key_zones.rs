@@ -4,7 +4,7 @@
 //! write to the entry. A change of groups is stored first and then lists the moves, while a move is stored first and then
 //! lists the groups, before it sends anything. So one of the two sees the other.
 
-use bson::rawdoc;
+use bson::{cstr, rawdoc};
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
 use waybill_document::Code;
 use waybill_protocol::{Document, GroupId, request};
@@ -12,7 +12,8 @@ use waybill_protocol::{Document, GroupId, request};
 use super::global::Builder;
 use super::{Ddl, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
+use crate::operation::{Operation, perform};
+use crate::routing::catalog_update;
 
 const NAME_BYTES_MAX: usize = 128;
 /// That one group has ever been in. Every listing of the groups reads them.
@@ -81,20 +82,34 @@ impl Operation {
         .await
     }
 
-    /// Whether that changed anything. Turning it off returns once none of the balancer's moves of it can finish.
-    pub async fn set_collection_balancing(&mut self, namespace: &str, is_on: bool) -> Result<bool> {
+    pub async fn set_collection_balancing(&mut self, namespace: &str, is_on: bool) -> Result<()> {
+        perform!(self, async {
+            let route = Ddl::of(&self.worker).load_existing(namespace).await?;
+            let unsharded = || Cause::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded"));
+            route.shard_key().map(drop).ok_or_else(unsharded)
+        })?;
+        self.update_collection_balancing(namespace, is_on).await.map(drop)
+    }
+
+    /// Whether that changed a sharded collection, which a retryable write does only once. Turning it off returns once none of the
+    /// balancer's moves of it can finish.
+    pub async fn update_collection_balancing(&mut self, namespace: &str, is_on: bool) -> Result<bool> {
+        let filter = rawdoc! {
+            "_id": namespace, "stage": "ready", "layout.key": { "$exists": true }, "noBalance": { "$exists": is_on },
+        };
+        let mut update = rawdoc! { "$inc": { "revision": 1_i64 } };
+        update.append(if is_on { cstr!("$unset") } else { cstr!("$set") }, rawdoc! { "noBalance": true });
+        let applied = perform!(self, async {
+            let worker = Ddl::of(&self.worker);
+            while worker.adopt_unless_reconciled(namespace).await? {}
+            worker.load_ready(namespace).await?;
+            self.write_catalog_once(SystemCollection::Collections, catalog_update(filter, update, false)).await
+        })?;
         self.change(namespace, async move |worker, namespace| {
-            loop {
-                let route = worker.load_existing(namespace).await?;
-                let entry = route.entry();
-                if entry.layout.shard_key.is_none() {
-                    return Err(Cause::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded")));
-                } else if entry.is_balancing_off != is_on {
-                    return Ok(false);
-                } else if worker.store_without_moves(entry, &entry.with_balancing(is_on)).await? {
-                    return Ok(true);
-                }
+            if let Some(route) = worker.load_ready(namespace).await?.filter(|it| it.entry().is_balancing_off) {
+                worker.call_off_moves(route.entry(), &|running| !running.by_hand).await?;
             }
+            Ok(applied.modified > 0)
         })
         .await
     }

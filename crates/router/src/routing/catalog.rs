@@ -179,7 +179,7 @@ fn query(filter: RawDocumentBuf) -> Query {
 }
 
 /// An upsert also returns the document that it leaves.
-pub(super) fn update(filter: RawDocumentBuf, update: RawDocumentBuf, upsert: bool) -> Change {
+pub(crate) fn update(filter: RawDocumentBuf, update: RawDocumentBuf, upsert: bool) -> Change {
     Change::Update {
         target: Target { query: query(filter), only: None },
         update: rawdoc! { "u": update }.into_bytes().into(),

@@ -33,6 +33,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use waybill_protocol::{CollectionId, GroupId};
 
 pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
+pub(crate) use self::catalog::update as catalog_update;
 pub(crate) use self::cluster_version::CLUSTER_VERSION_ID;
 use self::directory::Directory;
 use self::group_incarnations::GroupIncarnations;

@@ -5,6 +5,7 @@
 
 mod after_loss;
 mod batch;
+mod catalog;
 mod current;
 mod defer;
 mod families;

@@ -62,14 +62,10 @@ pub(super) async fn update_settings(
             }
         }
     }
-    if let Some(mib) = range_mib {
-        let change = Change::found(Category::Cluster, call, doc! { "chunkSize": mib });
-        change.around(Box::pin(operation.set_range_mib(mib))).await?;
-    }
-    if let Some(stopped) = stopped {
-        let change = Change::found(Category::Cluster, call, doc! { "stopped": stopped });
-        change.around(Box::pin(operation.set_balancer_stopped(stopped))).await?;
-    }
+    let mut details = range_mib.map_or(doc! {}, |mib| doc! { "chunkSize": mib });
+    details.extend(stopped.map_or(doc! {}, |stopped| doc! { "stopped": stopped }));
+    let change = Change::found(Category::Cluster, call, details);
+    change.around(Box::pin(operation.update_balancer(stopped, range_mib))).await?;
     call.reply.count("n", updates.len() as u64).count("nModified", updates.len() as u64);
     Ok(())
 }

@@ -42,7 +42,7 @@ pub(super) async fn configure_balancing(call: &mut Call<'_>, operation: &mut Ope
     let is_on = call.arguments.optional("enableBalancing")?;
     call.finish_arguments()?;
     let is_on = is_on.ok_or_else(|| call.arguments.missing("enableBalancing"))?;
-    operation.set_collection_balancing(namespace, is_on).await.map(drop)
+    operation.set_collection_balancing(namespace, is_on).await
 }
 
 /// A restore may place only what it is loading.
@@ -67,12 +67,13 @@ pub(super) async fn update_collections(
     let other = || Error::unsupported("an update of config.collections that does not just set one _id's noBalance");
     let (mut matched, mut modified) = (0, 0);
     for (namespace, is_off) in changes.ok_or_else(other)? {
-        if operation.describe_collection(writable(namespace)?).await?.is_some_and(|it| it.shard_key.is_some()) {
-            matched += 1;
-            let change = Change::found(Category::Cluster, call, doc! { "collection": namespace, "noBalance": is_off });
-            modified +=
-                u64::from(change.around(Box::pin(operation.set_collection_balancing(namespace, !is_off))).await?);
-        }
+        let is_sharded =
+            operation.describe_collection(writable(namespace)?).await?.is_some_and(|it| it.shard_key.is_some());
+        let change = Change::found(Category::Cluster, call, doc! { "collection": namespace, "noBalance": is_off });
+        // Even one that matches nothing needs its receipt.
+        let is_modified = change.around(Box::pin(operation.update_collection_balancing(namespace, !is_off))).await?;
+        matched += u64::from(is_sharded || is_modified);
+        modified += u64::from(is_modified);
     }
     call.reply.count("n", matched).count("nModified", modified);
     Ok(())

@@ -1,12 +1,13 @@
 //! The balancer's settings, which are one document in the catalog.
 
-use bson::{RawDocumentBuf, rawdoc};
+use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 
 use crate::ddl::Ddl;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
+use crate::routing::catalog_update;
 
 const RANGE_MIB_DEFAULT: u32 = 64;
 const RANGE_MIB_MAX: u32 = 1024;
@@ -27,12 +28,7 @@ impl Operation {
 
     /// Stopping calls off the balancer's moves, and returns once no more can finish.
     pub async fn set_balancer_stopped(&mut self, stopped: bool) -> Result<()> {
-        self.change("", async move |worker, _| {
-            worker.change_settings(rawdoc! { "stopped": stopped }).await?;
-            // The balancer reads the setting again after it records a move, so one of the two sees the other.
-            worker.call_off_all(&|running| stopped && !running.by_hand).await
-        })
-        .await
+        self.update_balancer(Some(stopped), None).await
     }
 
     /// Takes on what had been changed in a backup's cluster, unless it has been changed here. It never starts the balancer.
@@ -47,14 +43,30 @@ impl Operation {
     }
 
     pub async fn set_range_mib(&mut self, mib: i64) -> Result<()> {
-        self.change("", async move |worker, _| {
-            if !(1..=RANGE_MIB_MAX.into()).contains(&mib) {
-                return Err(Cause::new(
-                    Code::BadValue,
-                    format!("a range's size must be from 1 to {RANGE_MIB_MAX} MiB"),
-                ));
+        self.update_balancer(None, Some(mib)).await
+    }
+
+    /// Both at once, and only once if it is a retryable write.
+    pub async fn update_balancer(&mut self, stopped: Option<bool>, range_mib: Option<i64>) -> Result<()> {
+        let mut fields = RawDocumentBuf::new();
+        stopped.into_iter().for_each(|stopped| fields.append(cstr!("stopped"), stopped));
+        range_mib.into_iter().for_each(|mib| fields.append(cstr!("rangeMiB"), mib));
+        perform!(self, async {
+            if range_mib.is_some_and(|mib| !(1..=RANGE_MIB_MAX.into()).contains(&mib)) {
+                let message = format!("a range's size must be from 1 to {RANGE_MIB_MAX} MiB");
+                return Err(Cause::new(Code::BadValue, message));
             }
-            worker.change_settings(rawdoc! { "rangeMiB": mib }).await
+            let change = catalog_update(rawdoc! { "_id": "balancer" }, rawdoc! { "$set": fields }, true);
+            self.write_catalog_once(SystemCollection::Settings, change).await
+        })?;
+        if stopped != Some(true) {
+            return Ok(());
+        }
+        self.change("", async move |worker, _| {
+            // This may be a late copy.
+            let is_stopped = worker.balancer_settings().await?.stopped;
+            // The balancer reads the setting again after it records a move, so one of the two sees the other.
+            worker.call_off_all(&|running| is_stopped && !running.by_hand).await
         })
         .await
     }
