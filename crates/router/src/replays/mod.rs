@@ -26,8 +26,8 @@ use self::highest::Highest;
 pub use self::outcomes::Inquiry;
 use self::outcomes::Naming;
 pub(crate) use self::outcomes::{
-    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in, named,
-    session_prefix, user_prefix,
+    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, UNKNOWN_LEDGER, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in,
+    named, session_prefix, user_prefix,
 };
 use crate::error::Cause;
 use crate::handle::{handle, own_state};

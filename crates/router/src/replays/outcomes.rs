@@ -13,6 +13,7 @@
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.
 //! - `unknown.TIME`, with no digest, or just `unknown`: the backup of that time had no outcomes.
+//! - `unknown.ledger`: a catalog that was vouched for had forgotten a removed group's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -32,6 +33,7 @@ use crate::routing::Signer;
 
 pub(crate) const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
 pub(crate) const UNKNOWN: &str = "unknown";
+pub(crate) const UNKNOWN_LEDGER: &str = "unknown.ledger";
 pub(crate) const INHERITED_PER_PAGE: u64 = 100;
 pub(crate) const WRITES_IN_FLIGHT_MAX: usize = 32;
 
@@ -148,6 +150,10 @@ impl Replays {
             Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),
             Some(Finding::Absent) => match self.unknown_markers().await?[..] {
                 [] => Ok(Status::Aborted),
+                [ref only] if trusted(only).get_str("_id")? == UNKNOWN_LEDGER => refuse(
+                    "it may have committed in a removed group, whose records were given up by vouching for the catalog. \
+                     Once nobody will ask about transactions from before that removal, run forgetUnknownOutcomes",
+                ),
                 _ => refuse(
                     "it may be in a backup that was restored here, and has no outcomes. Once nobody will ask about \
                      transactions from before that backup, run forgetUnknownOutcomes",

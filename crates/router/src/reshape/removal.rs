@@ -208,6 +208,9 @@ impl Balancer {
         if self.standing_among(&groups, group)? != Standing::Closing {
             return Ok(());
         }
+        if self.directory().is_removed(group) {
+            return self.adopt_removal(group).await;
+        }
         self.take_claim_replicas_from(group).await?;
         self.close(group).await?;
         self.replace_in_entries_from(group, true).await?;

@@ -327,3 +327,35 @@ fn a_forgotten_collection_follows_a_dropped_one_and_stands_beside_a_living_one()
         assert_eq!(counts, if is_renamed { [1, 2] } else { [2, 0] });
     }
 }
+
+#[test]
+fn a_catalog_that_forgot_a_removal_records_it_again() {
+    for is_remembered in [true, false] {
+        let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site().stocked();
+        cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+        cluster.commit(0, id(1), None).unwrap();
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            crate::claims::remove_group(cluster, 2);
+        });
+        if !is_remembered {
+            cluster.elect(G2);
+            (0..3).for_each(|router| cluster.restart_router(router));
+        }
+        cluster.pass(30_000);
+        assert_eq!(
+            cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state,
+            RemovalState::Completed
+        );
+        cluster.restart_router(1);
+        cluster.run(1, async |it| it.begin().await?.create_collection("freight.new").await).unwrap();
+        assert_eq!(cluster.counts(), [0, 0, 1]);
+        if is_remembered {
+            let sought = Sought::TransactionOrWrite;
+            let inquiry = Inquiry { given: id(1), sought, user: None, may_ask_of_others: true, ran_here: false };
+            let refusal = cluster.run(1, async move |it| it.worker.restored_status(&inquiry).await).unwrap_err();
+            assert_eq!(refusal.cause.code, Code::OutcomeUnknown);
+        } else {
+            assert_eq!(cluster.status(1, id(1)), Status::Committed);
+        }
+    }
+}

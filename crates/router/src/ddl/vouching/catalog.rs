@@ -31,7 +31,8 @@ impl Ddl {
                 outcome = outcome.and(self.catch_up(&listed, &groups).await);
             }
         }
-        outcome.and(self.adopt_unlisted(&groups, Vec::from_iter(unlisted)).await.map(drop))
+        outcome.and(self.adopt_unlisted(&groups, Vec::from_iter(unlisted)).await.map(drop))?;
+        self.adopt_removals().await
     }
 
     /// The catalog may have forgotten a removal that this router knows of. Such a group had given everything away.

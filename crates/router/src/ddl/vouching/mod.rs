@@ -8,6 +8,7 @@
 mod catalog;
 mod creations;
 mod group;
+mod removals;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
