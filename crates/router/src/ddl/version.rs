@@ -70,6 +70,33 @@ impl Ddl {
             self.raise_group(group.id, version).await?;
             self.park(HoldPoint::FinalizeLogged, &[]).await;
         }
+        self.record_version(version).await
+    }
+
+    /// For a group that may have been vouched for on a disk from before finalising. Every build was checked then, and some member may
+    /// be down now, so it waits for none but the primary.
+    pub(super) async fn restore_version(&self, vouched: GroupId) -> Result<(), Cause> {
+        let mut groups = vec![vouched];
+        let mut version = self.cluster_version().await?.max(self.recent_cluster_version().await);
+        if vouched == GroupId::CATALOG {
+            groups = self.catalog_and_groups().await?;
+            for &group in &groups[1..] {
+                version = version.max(self.version_of(group).await?);
+            }
+        }
+        for group in groups {
+            if self.version_of(group).await? < version {
+                self.tell_members(group, &RouterMessage::RequireFormat(version));
+                self.call(group, request::RaiseVersion(version), None).await?;
+            }
+        }
+        if vouched == GroupId::CATALOG && self.cluster_version().await? < version {
+            self.record_version(version).await?;
+        }
+        Ok(())
+    }
+
+    async fn record_version(&self, version: u32) -> Result<(), Cause> {
         let change = rawdoc! { "$max": { "version": i64::from(version) } };
         self.upsert_in_catalog(Settings, rawdoc! { "_id": CLUSTER_VERSION_ID }, change).await
     }

@@ -93,6 +93,7 @@ impl Ddl {
                 GroupId::CATALOG => self.reconcile_catalog().await?,
                 _ => self.reconcile_group(group).await?,
             }
+            self.restore_version(group).await?;
             self.resume_recording(group).await?;
             let (term, ended_at) = (term.0.cast_signed(), self.tick().0.cast_signed());
             let note = rawdoc! { "_id": id.as_str(), "term": term, "ended_at": ended_at };
