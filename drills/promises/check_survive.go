@@ -5,7 +5,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -22,12 +21,11 @@ const (
 type losses struct {
 	ops     []*Op
 	exposed []map[int64]bool
-	deaths  []*Op           // of routers
 	moves   map[int64][]*Op // by home, in order; the first gives it its first owner
 }
 
 func lossesOf(ops []*Op) losses {
-	l := losses{ops: ofKind(ops, "loss"), deaths: ofKind(ops, "router-death"), moves: map[int64][]*Op{}}
+	l := losses{ops: ofKind(ops, "loss"), moves: map[int64][]*Op{}}
 	for _, move := range ofKind(ops, "move") {
 		l.moves[move.Key] = append(l.moves[move.Key], move)
 	}
@@ -70,14 +68,6 @@ func (l losses) mayHaveTaken(home int64, written, read time.Duration) bool {
 // between returns the losses that were accepted after one time, and began before another.
 func (l losses) between(from, to time.Duration) []*Op {
 	return filter(l.ops, func(loss *Op) bool { return from < loss.End && loss.Start < to })
-}
-
-// mayBeReserved reports whether it is a retryable write, sent after a loss by a client of a router that had died by then.
-// Nobody can tell which of the numbers that it had reserved were used. Each client of this workload has one router.
-func (l losses) mayBeReserved(op *Op) bool {
-	return slices.Contains([]string{"mint", "rekey", "inc", "retry"}, op.Kind) && slices.ContainsFunc(l.deaths, func(death *Op) bool {
-		return strings.HasSuffix(op.Server, fmt.Sprintf(":%d", death.Key)) && l.between(death.Start, op.End) != nil
-	})
 }
 
 // hasWitness reports whether some group that a transaction wrote to has certainly not been lost by the given time.
@@ -198,7 +188,6 @@ func checkWhole(reads []*Op, fates map[int64]*fate, l losses, f *Findings) {
 }
 
 // checkUnknowns allows OutcomeUnknown only of what began before a loss was accepted, and only if no evidence is left.
-// The one exception is a write that mayBeReserved.
 func checkUnknowns(ops []*Op, fates map[int64]*fate, l losses, f *Findings) {
 	calledAborted, firstSent := map[int64]time.Duration{}, map[int64]time.Duration{}
 	for _, op := range ops {
@@ -225,11 +214,7 @@ func checkUnknowns(ops []*Op, fates map[int64]*fate, l losses, f *Findings) {
 			}
 		}
 		if saidUnknown(op) {
-			switch f.observe("survive/unknown-" + op.Kind); {
-			case l.between(began, op.End) != nil:
-			case l.mayBeReserved(op):
-				f.observe("survive/unknown-after-a-routers-death")
-			default:
+			if f.observe("survive/unknown-" + op.Kind); l.between(began, op.End) == nil {
 				f.violate("survive/unknown-without-a-loss", "op %d (%s): %s", op.Index, op.Kind, op.Error)
 			}
 		}

@@ -59,9 +59,8 @@ func TestSurvival(t *testing.T) {
 		return &Op{Kind: kind, Outcome: OK, Key: tokenID, Value: 7, Count: count}
 	}
 	refusedRetry := func() *Op { return &Op{Kind: "retry", Outcome: Unknown, Key: tokenID, Value: 7, Error: unknown} }
-	death := func() *Op { return &Op{Kind: "router-death", Outcome: OK, Key: 7000} }
-	through := func(port string, op *Op) *Op {
-		op.Server, op.Error = "127.0.0.1:"+port, unknown
+	refused := func(op *Op) *Op {
+		op.Error = unknown
 		return op
 	}
 
@@ -100,14 +99,10 @@ func TestSurvival(t *testing.T) {
 		{"a token twice", "two-copies", story(sent("mint", OK, 1), loss(), scan(token(2, 0), token(3, 0)))},
 		{"a retry is refused", "", story(inc("inc", 1), loss(), refusedRetry(), scan(token(2, 1)))},
 		{"a new write's retry is refused", "unknown-without-a-loss", story(loss(), inc("inc", 1), refusedRetry())},
-		{"a dead router's client", "", story(death(), loss(), through("7000", sent("mint", Unknown, 2)))},
-		{"a dead router's client retries", "", story(death(), loss(), inc("inc", 1), through("7000", refusedRetry()))},
-		{"another router's client", "unknown-without-a-loss", story(death(), loss(), through("17000", sent("mint", Unknown, 2)))},
-		{"no router died", "unknown-without-a-loss", story(loss(), through("7000", sent("mint", Unknown, 2)))},
-		{"no group was lost", "unknown-without-a-loss", story(death(), through("7000", sent("mint", Unknown, 2)), loss())},
-		{"the router died afterwards", "unknown-without-a-loss", story(loss(), death(), through("7000", sent("mint", Unknown, 2)))},
-		{"a dead router's new transaction", "unknown-without-a-loss", story(death(), loss(), through("7000", wrote(Unknown, 2)))},
-		{"its status", "unknown-without-a-loss", story(death(), loss(), wrote(Unknown, 1), through("7000", saidUnknown()))},
+		{"a new write is refused", "unknown-without-a-loss", story(loss(), refused(sent("mint", Unknown, 2)))},
+		{"no group was lost", "unknown-without-a-loss", story(refused(sent("mint", Unknown, 2)), loss())},
+		{"a new transaction is refused", "unknown-without-a-loss", story(loss(), refused(wrote(Unknown, 2)))},
+		{"its status", "unknown-without-a-loss", story(loss(), wrote(Unknown, 1), saidUnknown())},
 		{"a retry applies again", "repeated", story(inc("inc", 1), loss(), inc("retry", 1), scan(token(2, 2)))},
 		{"a retry runs again, and misses", "retry-differs", story(inc("inc", 1), loss(), inc("retry", 0))},
 		{"an increment is gone", "increment-lost", story(inc("inc", 1), loss(), scan(token(2, 0)))},

@@ -29,6 +29,18 @@ func foldedDoc(key, step int64) Doc {
 	return doc
 }
 
+func foldedPadding(key int64) string { return strings.Repeat("x", 300<<(key%4)) }
+
+// keepWrongPadding leaves a padding only in the documents that had the wrong one, or none.
+func keepWrongPadding(docs []Doc) []Doc {
+	for place, doc := range docs {
+		if docs[place].Padding = ""; doc.Padding != foldedPadding(doc.ID) {
+			docs[place].Padding = strconv.Quote(doc.Padding)
+		}
+	}
+	return docs
+}
+
 // Key is the family, and a "step" takes it to Value. A "report" reads every family, on backups, which have no cache.
 func (r *Run) foldsWorkload() workload {
 	members := func(family int64) bson.M {
@@ -38,7 +50,7 @@ func (r *Run) foldsWorkload() workload {
 	w.setup = func(ctx context.Context, c *Client) error {
 		var docs []bson.M
 		for key := range int64(foldFamilies * foldFamilySize) { // Small ones are folded whole, and large ones' deltas are merged.
-			docs = append(docs, bson.M{"_id": key, "v": int64(0), "incs": foldedDoc(key, 0).Incs, "padding": strings.Repeat("x", 300<<(key%4))})
+			docs = append(docs, bson.M{"_id": key, "v": int64(0), "incs": foldedDoc(key, 0).Incs, "padding": foldedPadding(key)})
 		}
 		_, err := c.coll.InsertMany(ctx, docs)
 		return err
@@ -54,7 +66,9 @@ func (r *Run) foldsWorkload() workload {
 		case 1:
 			c.do(ctx, "read", patience, func(ctx context.Context, op *Op) error {
 				op.Key = c.rng.Int64N(foldFamilies)
-				return c.scan(ctx, op, members(op.Key), options.Find())
+				err := c.scan(ctx, op, members(op.Key), options.Find())
+				op.Docs = keepWrongPadding(op.Docs)
+				return err
 			})
 		default:
 			c.transact(ctx, "step", func(ctx context.Context, op *Op) error {

@@ -84,16 +84,6 @@ func (s *scene) lose(before prelude) error {
 	return err
 }
 
-// kill also records each router's death, by its port, for the check of a later loss.
-func (s *scene) kill(processes ...Process) error {
-	for _, p := range processes {
-		if p.Kind == "router" && s.run.survival != nil {
-			s.run.history.add(&Op{Workload: "survive", Kind: "router-death", Outcome: OK, Key: int64(p.Port), Start: s.run.history.now()})
-		}
-	}
-	return s.Cluster.kill(processes...)
-}
-
 // formingCommands returns each member's own command line, with --new-group.
 func (s *scene) formingCommands(members []Process) (commands []*exec.Cmd, err error) {
 	for _, p := range members {
