@@ -173,6 +173,12 @@ pub enum NodeMessage {
         id: RequestId,
         term: Term,
     },
+    /// From a primary that is behind: how many reads and writes this link may send, counting from those numbered `after` this one.
+    /// Only a command that has not begun is held back. A hint, which is repeated, and ends with one that has no limit.
+    Window {
+        after: RequestId,
+        room: Option<u32>,
+    },
 }
 
 /// Which group a node is a member of. Its name and its address do not say: both can be used again.

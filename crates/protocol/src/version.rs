@@ -32,6 +32,8 @@ impl VersionGate {
     pub const VALIDATION_ASKS_FOR_STORED: Self = Self(31);
     /// A node withdraws its suspicion of a request.
     pub const ACQUITTALS: Self = Self(31);
+    /// A primary that is behind tells routers how much to send.
+    pub const WINDOWS: Self = Self(31);
     /// An index may hold shapes that are too large for format 30 to read.
     pub const LARGE_SHAPES: Self = Self(31);
     /// A row lists the capped collections that have evictions to come.

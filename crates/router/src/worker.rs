@@ -96,6 +96,7 @@ impl Worker {
                 self.driver().links().handle_reply(now.instant, from, id, result, effort);
             }
             NodeMessage::Queued { id, stall } => self.driver().links().handle_queued(now.instant, from, id, stall),
+            NodeMessage::Window { after, room } => self.driver().handle_window(from, after, room),
             NodeMessage::Suspect { id, term } => self.driver().links().handle_suspect(from, id, term),
             NodeMessage::Acquitted { id, term } => self.driver().links().handle_acquittal(from, id, term),
             NodeMessage::Wounded { id, attempt, stall } => {

@@ -13,6 +13,7 @@ use super::Operation;
 use crate::error::{Cause, Fault, RECEIPT_MAY_BE_LOST, unexpected_reply};
 use crate::routing::{Repair, WayOut};
 use crate::runtime::{Answer, Call, Question, rarely, reply_to};
+use crate::transaction::Transaction;
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -181,6 +182,10 @@ impl Operation {
 
     /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
+        if self.needs_window(group, &request) && !self.worker.try_window(group) {
+            rarely(|| self.worker.await_window(group)).await?;
+            self.may_be_held_back.set(false);
+        }
         let (group_incarnations, entry) = (self.worker.group_incarnations(), route.entry());
         let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
         let is_plain_write = self.retryable_id().is_none()
@@ -276,6 +281,15 @@ impl Operation {
             // A transaction judges by the first route whether a lock can stand for the reply.
             _ => later.places_like(route) && (self.transaction().is_none() || route.names_like(later)),
         }
+    }
+
+    /// Never while it may hold a lock, in this group or another.
+    fn needs_window(&self, group: GroupId, request: &Request) -> bool {
+        let has_locks = |it: &Transaction| it.watch(group).is_some() || it.writes_at(group).is_some();
+        self.may_be_held_back.get()
+            && request.is_new_work()
+            && self.watch.is_none()
+            && !self.transaction().is_some_and(has_locks)
     }
 
     fn call<Q: Ask>(&self, group: GroupId, request: Q) -> Call<'_, Q> {

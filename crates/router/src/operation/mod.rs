@@ -80,6 +80,8 @@ pub struct Operation {
     user: Option<Box<UserName>>,
     pub(crate) scope: Scope,
     first_claim: Option<FirstClaim>,
+    /// It is a client's, goes on with no transaction, and has not yet waited for a group's window.
+    may_be_held_back: Cell<bool>,
     pub(crate) limit: TimeLimit,
     pub(crate) read_time: Timestamp,
     /// Of its snapshot, unless that is a transaction's.
@@ -230,6 +232,9 @@ impl Operations {
         };
         let mut operation = self.operation(scope);
         (operation.session, operation.limit, operation.first_claim) = (context.session, limit, first_claim);
+        // A rerun has been through the retry limiter, and would lose again if its snapshot grew stale.
+        let is_rerun = operation.transaction().is_some_and(|transaction| transaction.pass.is_some());
+        operation.may_be_held_back.set(!is_rerun && !matches!(context.mode, Mode::Transaction { start: false, .. }));
         if let Scope::Snapshot(at) = operation.scope {
             // Its driver will read at this time from now on, even if this command reads nothing.
             operation.read_time = at.unwrap_or_else(|| self.floor());
@@ -261,6 +266,7 @@ impl Operations {
             given_id: None,
             user: None,
             first_claim: None,
+            may_be_held_back: Cell::new(false),
             scope,
             limit,
             read_time: Timestamp::ZERO,

@@ -42,6 +42,14 @@ impl Driver<'_> {
         *lock(&self.0.process().peer_clocks) = witnesses.peer_clocks();
     }
 
+    pub(crate) fn handle_window(&self, from: NodeId, after: RequestId, room: Option<u32>) {
+        let links = self.links();
+        if let Some(term) = links.serving_term(from.group).filter(|_| links.is_primary(from)) {
+            let room = room.map(|room| (room as usize).saturating_sub(links.statements_sent_after(from.group, after)));
+            self.0.local().windows.borrow_mut().set(self.0.now().instant, from.group, term, room);
+        }
+    }
+
     pub(crate) fn handle_report(&self, from: NodeId, id: RequestId, report: Document) {
         self.0.local().inspections.borrow_mut().handle_report(from, id, report);
     }
@@ -64,6 +72,7 @@ impl Driver<'_> {
 
     pub(crate) fn ping(&self, oldest_snapshot: Option<Timestamp>, reads_users: bool) {
         self.links().ping(self.0.now().instant, oldest_snapshot, reads_users);
+        self.0.local().windows.borrow_mut().review(self.0.now().instant, |group| self.0.serving_term(group));
         self.0.local().inspections.borrow_mut().review_alarms(self.0.is_cut_off());
     }
 

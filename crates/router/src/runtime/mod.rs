@@ -24,6 +24,7 @@ mod sharded;
 mod tenant;
 mod timers;
 mod vintage;
+mod windows;
 
 use std::cell::{Cell, RefCell};
 use std::future::Future;
@@ -61,6 +62,7 @@ pub use self::tenant::Tenant;
 pub(crate) use self::timers::TimeLimit;
 use self::timers::Timers;
 pub(crate) use self::vintage::Vintage;
+use self::windows::Windows;
 use crate::config::{Config, Tuning};
 use crate::error::{Cause, Result};
 use crate::state::Core;
@@ -98,6 +100,7 @@ pub(crate) struct Local {
     executor: Executor,
     timers: RefCell<Timers>,
     links: RefCell<Links>,
+    windows: RefCell<Windows>,
     questions: RefCell<backups::Questions>,
     inspections: RefCell<Inspections>,
     random: RefCell<SmallRng>,
@@ -152,6 +155,7 @@ impl Local {
             executor: Executor::default(),
             timers: RefCell::default(),
             links: RefCell::new(links),
+            windows: RefCell::default(),
             questions: RefCell::default(),
             inspections: RefCell::default(),
             random: RefCell::new(random),

@@ -3,6 +3,7 @@
 mod advances;
 mod anchors;
 mod background;
+mod backlogs;
 mod batches;
 mod bounds;
 mod catalog;

@@ -13,8 +13,6 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const SHORT_BATCH: usize = 16;
 
 pub(super) struct Demand {
-    /// It continues nothing that has begun here.
-    pub(super) is_new: bool,
     pub(super) is_write: bool,
     /// Absent in a transaction, which may hold locks.
     pub(super) writes_alone_to: Option<CollectionId>,
@@ -23,16 +21,12 @@ pub(super) struct Demand {
 impl Demand {
     /// `None` for a request that is never shed.
     pub(super) fn of(request: &Request) -> Option<Self> {
-        let (is_new, writes_alone_to) = match request {
-            Request::Read(read) => (read.resume.is_none() && read.transaction.is_none_or(|it| it.sequence == 0), None),
-            Request::Write(write) => match write.scope {
-                WriteScope::Alone { .. } => (true, Some(write.collection.id)),
-                WriteScope::Transaction { participation, .. } => (participation.sequence == 0, None),
-            },
-            Request::Global(GlobalRequest::Post(_)) => (false, None),
+        let writes_alone_to = match request {
+            Request::Write(write) => matches!(write.scope, WriteScope::Alone { .. }).then_some(write.collection.id),
+            Request::Read(_) | Request::Global(GlobalRequest::Post(_)) => None,
             _ => return None,
         };
-        Some(Self { is_new, is_write: !matches!(request, Request::Read(_)), writes_alone_to })
+        Some(Self { is_write: !matches!(request, Request::Read(_)), writes_alone_to })
     }
 }
 

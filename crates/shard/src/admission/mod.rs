@@ -13,6 +13,8 @@
 //! | Those to a collection with large writes | The same | Half | Shed |
 //! | Imports of ranges | Take short slices | A quarter | One step at a time |
 //! | Index builds and sweeps | Take short slices, and rest | A sixteenth | One step at a time |
+//!
+//! When the queue is long, `schedule::backpressure` has new work wait in the routers.
 
 mod deference;
 pub(crate) mod demand;
@@ -88,7 +90,7 @@ impl Admission {
     }
 
     pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
-        let Demand { is_new, is_write, writes_alone_to } = Demand::of(request)?;
+        let Demand { is_write, writes_alone_to } = Demand::of(request)?;
         let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
         let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX, 2);
         if pressure.requests >= REQUESTS_MAX || lacks_room || is_write && pressure.overlay_bytes >= bytes_max {
@@ -96,7 +98,7 @@ impl Admission {
         }
         // Work that has begun here is let in, or what it has cost so far would be wasted.
         let is_late = pressure.behind_since.is_some_and(|since| since + LATENESS_MAX <= now);
-        (is_new && is_late).then_some(Failure::Congested)
+        (is_late && request.is_new_work()).then_some(Failure::Congested)
     }
 
     /// If not, the request waits in its router, which sends it again.

@@ -1,8 +1,12 @@
 //! Requests that wait for the thread. `env::budget` says when they must, and `admission` in what order.
 
+use waybill_protocol::VersionGate;
+use waybill_storage::{Store, StoreError};
+
 use crate::admission::Pressure;
 use crate::admission::demand::{backlog_rank, queues};
 use crate::base::wait::Wait;
+use crate::data::version;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
@@ -29,6 +33,14 @@ impl Scheduler {
             return None;
         }
         Some(task)
+    }
+
+    pub(crate) fn advertise_windows(&mut self, env: &Env, log: &mut Log, store: &dyn Store) -> Result<(), StoreError> {
+        let (backpressure, now) = (&mut self.waiting.backpressure, env.now().instant);
+        if backpressure.is_due(now) && VersionGate::WINDOWS.is_open_at(version::of_group(log.view(store))?) {
+            backpressure.advertise(now).for_each(|(link, window)| log.notify(link, window));
+        }
+        Ok(())
     }
 
     pub(crate) fn pressure(&self, log: &Log) -> Pressure {

@@ -5,6 +5,7 @@
 //! `Scheduler::park` asserts it.
 
 mod backlog;
+mod backpressure;
 pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
@@ -81,7 +82,8 @@ impl Scheduler {
 
     pub(crate) fn poll_timeout(&self, env: &Env) -> Option<Instant> {
         let may_run = self.waiting.has_backlog() || self.waiting.first_with_room().is_some();
-        may_run.then_some(env.now().instant).into_iter().chain(self.waiting.next_review()).min()
+        let timers = [self.waiting.next_review(), self.waiting.backpressure.poll_timeout()];
+        may_run.then_some(env.now().instant).into_iter().chain(timers.into_iter().flatten()).min()
     }
 
     pub(crate) fn set_links_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {

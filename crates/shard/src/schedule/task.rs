@@ -31,6 +31,8 @@ pub(crate) struct Task {
     pub(crate) request: Request,
     request_bytes: OnceCell<usize>,
     pub(crate) arrived: Instant,
+    /// It is new work, and has not yet had a turn at the thread.
+    pub(super) is_new: bool,
     /// Its place in queues for locks.
     pub(crate) rank: Timestamp,
     /// The transaction that it was last seen waiting for, and since when.
@@ -79,6 +81,7 @@ impl Scheduler {
     ) -> Box<Task> {
         let now = env.now();
         request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
+        self.waiting.backpressure.hear(link, id);
         let time = log.clock().max(now.wall);
         let rank = rank(&request, time);
         let parse = |request: &Request| {
@@ -96,6 +99,7 @@ impl Scheduler {
         Box::new(Task {
             link,
             id,
+            is_new: request.is_new_work(),
             request,
             request_bytes: OnceCell::new(),
             rank,
@@ -115,6 +119,7 @@ impl Scheduler {
 
     /// What the request must wait for before any of it runs.
     pub(crate) fn hold_back(&mut self, env: &Env, log: &mut Log, data: &Data, task: &mut Task) -> Option<Wait> {
+        task.is_new = false;
         if matches!(task.request, Request::Read(_) | Request::Write(_))
             && !self.waiting.windows.may_run(task.link, task.arrived)
         {

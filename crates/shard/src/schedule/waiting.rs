@@ -12,6 +12,7 @@ use crate::data::draft::Drafts;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
+use crate::schedule::backpressure::Backpressure;
 use crate::schedule::task::Task;
 use crate::schedule::windows::Windows;
 use crate::schedule::workers::Workers;
@@ -38,6 +39,7 @@ pub(crate) struct Waiting {
     reviews: BTreeSet<(Instant, Ticket)>,
     backlog: BTreeSet<(Instant, Ticket)>,
     for_rounds: BTreeSet<(Round, Ticket)>,
+    pub(super) backpressure: Backpressure,
     pub(crate) windows: Windows,
     pub(crate) workers: Workers,
     draft_bytes: usize,
@@ -113,6 +115,9 @@ impl Waiting {
             Wait::FreeWorker => self.workers.dequeue((task.arrived, ticket)),
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) | Wait::Worker => {}
         }
+        if task.is_new {
+            self.backpressure.dequeue(task.link);
+        }
         self.draft_bytes -= task.drafts.bytes;
         self.request_bytes -= task.request_bytes();
         Some(task)
@@ -127,6 +132,7 @@ impl Waiting {
     pub(crate) fn cancel_link(&mut self, txns: &mut Transactions, link: LinkId) {
         let ids: Vec<_> = self.by_request.keys().filter(|(from, _)| *from == link).copied().collect();
         ids.into_iter().for_each(|(link, id)| self.cancel(txns, link, id));
+        self.backpressure.close(link);
     }
 
     /// Has the request run again at once, whatever it was waiting for.
@@ -208,6 +214,9 @@ impl Scheduler {
         }
         self.waiting.draft_bytes += task.drafts.bytes;
         self.waiting.request_bytes += task.request_bytes();
+        if task.is_new {
+            self.waiting.backpressure.enqueue(task.link);
+        }
         let review_at = match wait {
             Wait::FreeWorker | Wait::Worker => NEVER,
             Wait::Until(at) => at,

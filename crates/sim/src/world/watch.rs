@@ -144,7 +144,10 @@ impl World {
 
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
         let (stage, path) = match message {
-            NodeMessage::Report { .. } | NodeMessage::CatalogServes | NodeMessage::RelayIsFull(_) => (None, None),
+            NodeMessage::Report { .. }
+            | NodeMessage::CatalogServes
+            | NodeMessage::RelayIsFull(_)
+            | NodeMessage::Window { .. } => (None, None),
             NodeMessage::Configuration { .. } => (None, None),
             NodeMessage::BackupPage { page, .. } => match page {
                 BackupPage::Read(..) => (None, Some(Path::BackupPage)),

@@ -65,6 +65,10 @@ impl Links {
         self.groups.get(&group).filter(|group| group.troubled_since.is_none()).map(|group| group.term)
     }
 
+    pub(crate) fn is_primary(&self, node: NodeId) -> bool {
+        self.groups.get(&node.group).is_some_and(|group| group.primary == Some(node.member))
+    }
+
     /// Until then, no request that goes by a route is sent to it.
     pub(crate) fn awaits_reconciliation(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_some_and(Group::awaits_reconciliation)

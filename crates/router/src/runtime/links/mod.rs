@@ -195,6 +195,10 @@ impl Links {
         self.flights.get(id).is_some_and(|flight| flight.has_met_outage)
     }
 
+    pub(crate) fn statements_sent_after(&self, group: GroupId, id: RequestId) -> usize {
+        self.flights.after(group, id).filter(|flight| flight.was_sent && flight.is_statement()).count()
+    }
+
     /// Keeps sending the request, though nobody waits for its answer.
     pub(crate) fn detach(&mut self, id: RequestId) {
         match self.flights.get_mut(id) {
@@ -299,10 +303,7 @@ impl Links {
                 }
                 self.sweep_by(due);
             }
-            Err(Failure::Overloaded | Failure::Congested) => {
-                let message = format!("group {} is overloaded", GroupEntry::name_of(from.group));
-                self.answer(id, Err(Cause::new(Code::IngressRequestRateLimitExceeded, message).into()));
-            }
+            Err(Failure::Overloaded | Failure::Congested) => self.answer(id, Err(overloaded(from.group).into())),
             result => self.answer(id, result),
         }
     }
@@ -372,6 +373,10 @@ pub(crate) fn usurped(group: GroupId) -> String {
     format!(
         "the nodes at the addresses of group {name} are another cluster's, or have been formed again; if that was meant, {remedy}"
     )
+}
+
+pub(super) fn overloaded(group: GroupId) -> Cause {
+    Cause::new(Code::IngressRequestRateLimitExceeded, format!("group {} is overloaded", GroupEntry::name_of(group)))
 }
 
 pub(crate) fn cut_off() -> Cause {
