@@ -128,3 +128,16 @@ def test_a_part_that_wakes_after_the_end_leaves_the_restore_finished(own, client
     with started(*restore, "--uri", own.uri, "--part", "1/2") as leading, relay(own, replace) as uri:
         assert "has finished" in waybill(*restore, "--uri", uri, "--part", "2/2", "--jobs", 1)
     assert replaced and STAGING not in client.list_database_names()
+
+
+@pytest.mark.parametrize("is_made_again", [False, True])
+def test_an_applications_drop_of_the_last_closed_name_erases_nothing(own, client, restore, is_made_again):
+    stop_while_publishing(own, *restore)
+    client.shop.a.insert_one({"_id": 2})
+    client.shop.b.drop()
+    if is_made_again:
+        client.shop.b.insert_one({"_id": 3})
+    assert "to carry on" in waybill(*restore, "--uri", own.uri, succeeds=False)
+    client.shop.b.drop()
+    waybill(*restore, "--uri", own.uri)
+    assert [sorted(ids(client.shop[name].find())) for name in "ab"] == [[1, 2], [1]]

@@ -3,7 +3,8 @@
 //! The staging database's collection `progress` says what has been loaded. It only saves work: a document that is sent twice is
 //! refused as a duplicate, and no part is believed until its digest is right. Each `_id` begins with the run:
 //!
-//! - `RUN`: the parts have been created, for this `plan`. Later, the `losses` when they were found whole, and that it is `opening` them.
+//! - `RUN`: the parts have been created, for this `plan`. Later, the `losses` when they were found whole, and that it is `opening` them,
+//!   with the ids of what it had `closed`. It is `queried` once the operator has been told that one of those has gone.
 //! - `RUN.PART.SUM`: so many `documents` of the file with this sum are in that part.
 //! - `RUN.K/N`: that machine has finished, and what it loaded has these `digests`.
 
@@ -22,7 +23,8 @@ use super::manifest::DataFile;
 use super::share::Share;
 use super::verify::read_file;
 use crate::client::{Batch, Client, InsertMode, documents};
-use crate::definition::{STAGING, count_in};
+use crate::definition::{Definition, STAGING, count_in};
+use crate::hex;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
 
@@ -88,8 +90,29 @@ impl LoadProgress {
         self.notes.get("").map_or_else(|| Ok(Losses::default()), |note| Losses::read(note))
     }
 
-    pub(super) fn note_opening(&self, client: &mut Client, backup_time: Timestamp) -> Result<()> {
-        self.amend(client, rawdoc! {"$set": {"opening": backup_time}})
+    pub(super) fn note_opening(
+        &self,
+        client: &mut Client,
+        backup_time: Timestamp,
+        closed: &[&Definition],
+    ) -> Result<()> {
+        let closed: RawArrayBuf = closed.iter().filter_map(|it| it.uuid.as_deref().map(hex)).collect();
+        self.amend(client, rawdoc! {"$set": {"opening": backup_time, "closed": closed, "queried": false}})
+    }
+
+    /// Release 0.3.0 did not say which.
+    pub(super) fn may_have_closed(&self, collection: &Definition) -> bool {
+        let Some(closed) = self.notes.get("").and_then(|note| note.get_array("closed").ok()) else { return true };
+        let id = collection.uuid.as_deref().map(hex);
+        closed.into_iter().flatten().any(|it| it.as_str() == id.as_deref())
+    }
+
+    pub(super) fn note_queried(&self, client: &mut Client) -> Result<()> {
+        self.amend(client, rawdoc! {"$set": {"queried": true}})
+    }
+
+    pub(super) fn is_queried(&self) -> bool {
+        self.notes.get("").is_some_and(|note| note.get_bool("queried").unwrap_or(false))
     }
 
     /// The backup's time, if the run may have begun to give its parts their real names.

@@ -46,7 +46,7 @@ impl Operation {
             let check = |_: &_, target: Option<&CollectionEntry>| match target {
                 Some(target) if !target.is_restoring() => Err(Cause::new(
                     Code::NamespaceExists,
-                    format!("{to} has been made again meanwhile; --drop replaces it"),
+                    format!("{to} has been made again meanwhile; first drop or rename it"),
                 )),
                 _ => Ok(()),
             };

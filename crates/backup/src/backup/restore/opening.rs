@@ -42,15 +42,18 @@ pub(super) fn count_opened(
              never have been restored. Drop {STAGING} to keep the cluster as it is, or to restore everything again"
         );
     }
-    if !rest.iter().any(is_closed) {
+    let (progress, has_closed) = (LoadProgress::read(client, &marked.run)?, rest.iter().any(is_closed));
+    let open = Vec::from_iter(rest.iter().filter_map(|part| holdings.get(&part.real)).filter(|it| !it.is_closed()));
+    // An application may drop a closed name too, so only `collMod` shows that the operator has given up.
+    let is_given_up = rest.is_empty() || open.iter().any(|it| progress.may_have_closed(it));
+    if !has_closed && is_given_up || parts.iter().all(|part| holdings.get(&part.real).is_none()) {
         return Ok(None);
     }
-    match rest.iter().filter_map(|part| holdings.get(&part.real)).find(|it| !it.is_closed()) {
-        None => Ok(Some(count)),
-        Some(reopened) => bail!(
-            "{} has been opened since an earlier run closed it. Drop it to carry on, or drop {STAGING} to restore \
-             everything again",
-            reopened.namespace()
-        ),
-    }
+    let choice = match open.first() {
+        None if has_closed || progress.is_queried() => return Ok(Some(count)),
+        None => format!("{} has been dropped since an earlier run closed it. Run this again", rest[0].real.namespace()),
+        Some(open) => format!("{} has been opened since an earlier run closed it. Drop or rename it", open.namespace()),
+    };
+    progress.note_queried(client)?;
+    bail!("{choice} to carry on, or drop {STAGING} to restore everything again")
 }

@@ -20,8 +20,8 @@ use crate::backup::losses::Losses;
 use crate::backup::manifest::{Balancer, plain};
 use crate::backup::outcomes::Outcomes;
 use crate::backup::users::{replace_role, replace_user, restore_roles, restore_users};
-use crate::client::{ADMIN, Client};
-use crate::definition::{Definition, STAGING, list_names, reopen_all_but};
+use crate::client::{ADMIN, Client, code_of};
+use crate::definition::{Definition, NAMESPACE_EXISTS, STAGING, list_names, reopen_all_but};
 use crate::problems::Problems;
 
 pub(super) fn publish(client: &mut Client, plan: Plan, Staged { loaded, opened, losses }: Staged) -> Result<()> {
@@ -97,7 +97,11 @@ impl<'a> Publishing<'a> {
         let names = Vec::from_iter(left.iter().map(|(_, real)| real).chain(over_collections).filter(|_| closes));
         self.check_zones()?;
         self.close(&names, left.iter().map(|(part, _)| part.name.clone()).collect())?;
-        if replaces && (has_arrears || displaced.iter().any(is_unmarked) || self.has_closed_newcomer(&names, before)?) {
+        let now = self.plan.holdings(self.client)?;
+        let closed = Vec::from_iter(names.iter().filter_map(|name| now.get(name)));
+        // An application has made it between the listing and the closing.
+        let is_new = |it: &&Definition| !it.is_placeholder() && before.get(it).is_none_or(|was| was.uuid != it.uuid);
+        if replaces && (has_arrears || displaced.iter().any(is_unmarked) || closed.iter().any(is_new)) {
             outcomes.mark_erased(self.client).context("cannot mark the transactions that the restore erases")?;
         }
         for part in self.plan.parts(&run).take(self.opened).filter(|_| has_arrears) {
@@ -105,7 +109,7 @@ impl<'a> Publishing<'a> {
         }
 
         self.check_zones()?;
-        progress.note_opening(self.client, self.plan.manifest.timestamp())?;
+        progress.note_opening(self.client, self.plan.manifest.timestamp(), &closed)?;
         for view in &views {
             if replaces {
                 if before.get(view).map_or(Ok(false), |old| old.try_redefine_view(self.client, view))? {
@@ -121,6 +125,11 @@ impl<'a> Publishing<'a> {
                 .and_then(|()| match closes && !replaces {
                     true => part.rename_over_closed(self.client, real),
                     false => part.rename(self.client, real, replaces),
+                })
+                .inspect_err(|error| {
+                    if code_of(error) == Some(NAMESPACE_EXISTS) {
+                        progress.note_queried(self.client).ok();
+                    }
                 })
                 .with_context(|| cannot_place(real))?;
         }
@@ -148,13 +157,6 @@ impl<'a> Publishing<'a> {
             }
             reopen_all_but(client, &names.iter().map(|real| real.namespace()).collect())
         })
-    }
-
-    /// Whether an application has made a collection under one of these names, between the listing and their closing.
-    fn has_closed_newcomer(&mut self, names: &[&Definition], before: &Holdings) -> Result<bool> {
-        let now = self.plan.holdings(self.client)?;
-        let is_new = |it: &Definition| !it.is_placeholder() && before.get(it).is_none_or(|was| was.uuid != it.uuid);
-        Ok(names.iter().filter_map(|name| now.get(name)).any(is_new))
     }
 
     /// Fails unless all that this run has put in place is there. `before` is what the cluster held until then.
