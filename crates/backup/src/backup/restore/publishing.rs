@@ -89,7 +89,7 @@ impl<'a> Publishing<'a> {
 
         let displaced = Vec::from_iter(left.iter().map(|(_, real)| real).chain(&views).filter_map(|it| before.get(it)));
         // A lone rename to a free name is atomic by itself.
-        let closes = self.plan.manifest.collections.len() > 1 || !displaced.is_empty();
+        let closes = replaces || self.plan.manifest.collections.len() > 1 || !displaced.is_empty();
         // An earlier run that has opened anything had marked the commits of all that it closed.
         let is_first = self.opened == 0;
         let is_unmarked = |it: &&Definition| !it.is_placeholder() && !it.is_view() && (is_first || !it.is_closed());
@@ -122,9 +122,9 @@ impl<'a> Publishing<'a> {
         for (part, real) in &left {
             let staged = Definition { database: part.database.clone(), name: part.name.clone(), ..real.clone() };
             (staged.start_expiry(self.client))
-                .and_then(|()| match closes && !replaces {
+                .and_then(|()| match closes {
                     true => part.rename_over_closed(self.client, real),
-                    false => part.rename(self.client, real, replaces),
+                    false => part.rename(self.client, real, false),
                 })
                 .inspect_err(|error| {
                     if code_of(error) == Some(NAMESPACE_EXISTS) {
