@@ -71,6 +71,10 @@ impl Operation {
             }
             loop {
                 let route = worker.load_existing(namespace).await?;
+                if route.entry().is_restoring() {
+                    let message = format!("{namespace} is being restored; change its zones once that has finished");
+                    return Err(Cause::new(Code::ConflictingOperationInProgress, message));
+                }
                 let next = change(route.entry())?;
                 if worker.store_without_moves(route.entry(), &next).await? {
                     worker.tell_rules(&next).await.map_err(unfinished)?;
