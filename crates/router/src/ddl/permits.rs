@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{CollectionEntry, SystemCollection};
+use waybill_catalog::{CollectionEntry, STAGING_DATABASE, SystemCollection};
 
 use crate::error::Result;
 use crate::operation::{Operation, Operations, perform};
@@ -23,11 +23,12 @@ impl Operation {
     }
 
     /// For a client that cannot repeat what an earlier one has left on its way. After a revocation, this revises each of
-    /// the database's entries, so that a write which has passed the check loses its race all the same.
+    /// the database's entries, so that a write which has passed the check loses its race all the same. A restore's permit
+    /// covers every database.
     pub async fn fence_changes(&mut self, database: &str) -> Result<()> {
         self.change(database, async |worker, database| {
             let settled = rawdoc! { "stage": { "$in": ["ready", "dropped"] }, "revision": { "$gt": 0 } };
-            let entries = worker.read_entries(Some(database), settled).await?;
+            let entries = worker.read_entries(Some(database).filter(|&it| it != STAGING_DATABASE), settled).await?;
             // If it is not stored, someone else has revised it.
             let revise = async |entry: &CollectionEntry| match worker.whole(entry).await? {
                 Some(entry) => worker.store_entry(&entry.revised()).await.map(drop),

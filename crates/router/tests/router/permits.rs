@@ -140,3 +140,22 @@ fn a_write_that_nobody_repeats_does_nothing_after_a_fence() {
     hold_each_write(|| Cluster::new(1), async |it, _| create(it).await, check);
     hold_each_write(Cluster::with_stock, async |it, _| remove(it).await, check);
 }
+
+#[test]
+fn a_restores_fence_stops_the_late_closing_of_a_name_in_any_database() {
+    let close = async |it: &mut Operation, _| {
+        let closing =
+            waybill_catalog::Modification { options: bytes(rawdoc! { "restoring": "replacing" }), index: None };
+        it.modify_collection(STOCK, closing).await.map(drop)
+    };
+    hold_each_write(Cluster::with_stock, close, |cluster, late| {
+        let is_closed = |cluster: &mut Cluster| {
+            let found = cluster.run(1, async |it| it.begin().await?.describe_collection(STOCK).await);
+            waybill_document::trusted(&found.unwrap().unwrap().options).get_str("restoring").is_ok()
+        };
+        cluster.run(1, async |it| it.begin().await?.fence_changes(waybill_catalog::STAGING_DATABASE).await).unwrap();
+        let was_closed = is_closed(cluster);
+        cluster.deliver_again(GroupId::CATALOG, late);
+        assert_eq!(is_closed(cluster), was_closed);
+    });
+}

@@ -53,6 +53,7 @@ impl<'a> Publishing<'a> {
             self.put_in_place(&before, outcomes)?;
         }
         // A restore that this one overtook may have closed names until now, and have been killed.
+        self.client.begin_changes(STAGING)?;
         let marker = self.loaded.marker();
         self.client
             .only_while(STAGING, vec![marker.name.clone()], |client| reopen_all_but(client, &BTreeSet::new()))?;
