@@ -33,16 +33,21 @@ impl Patrol {
         archive.check_has_base(base)?;
         let (began, mut looks) = (Instant::now(), 0);
         while looks < LOOKS_MAX && began.elapsed() < TURN_MAX && !self.has_passed(last) {
-            match self.chunks.pop() {
-                Some(chunk) => archive.check_has(&chunk.name)?,
-                None => self.read_next(archive)?,
-            }
+            self.look(archive)?;
             looks += 1;
         }
         if self.has_passed(last) {
             (self.next_segment, self.end) = (base, None);
         }
         Ok(())
+    }
+
+    /// A chunk is passed only once it has been found, since the gap that its loss calls for may fail to be stored.
+    fn look(&mut self, archive: &Archive) -> Result<()> {
+        match self.chunks.last() {
+            Some(chunk) => archive.check_has(&chunk.name).map(|()| _ = self.chunks.pop()),
+            None => self.read_next(archive),
+        }
     }
 
     fn has_passed(&self, last: u64) -> bool {
@@ -56,5 +61,16 @@ impl Patrol {
         self.chunks.extend(documents.into_iter().map(|(_, chunk)| chunk));
         self.next_segment += 1;
         Ok(())
+    }
+}
+
+#[test]
+fn a_lost_chunk_is_missed_at_every_look() {
+    let place = tempfile::tempdir().unwrap();
+    let archive = Archive::open_or_create(place.path(), None, "cluster").unwrap();
+    let lost = serde_json::json!({"name": "data/lost", "bytes": 0, "sha256": "", "buckets": {"start": 0, "end": 0}});
+    let mut patrol = Patrol { chunks: vec![serde_json::from_value(lost).unwrap()], ..Patrol::default() };
+    for _ in 0..2 {
+        assert!(patrol.look(&archive).unwrap_err().to_string().contains("data/lost"));
     }
 }
