@@ -1,6 +1,7 @@
 """`waybill import --drop` replaces only what its user meant, and only with something whole."""
 
 import contextlib
+import datetime
 import gzip
 import json
 import os
@@ -170,6 +171,18 @@ def test_an_export_into_an_old_directory_brings_back_no_dropped_collection(own, 
     waybill("export", "--uri", own.uri, "--out", monday)
     waybill("import", "--uri", own.uri, "--from", monday, "--drop")
     assert client.shop.list_collection_names() == ["bills"] and (monday / "shop/.invoices.bson.dropped").exists()
+
+
+@pytest.mark.parametrize("was_series", [True, False])
+def test_nor_the_buckets_of_a_former_time_series_or_files_with_long_names(own, client, tmp_path, was_series):
+    db, name = client.shop, "readings" if was_series else "é" * 50
+    db.create_collection(name, **{"timeseries": {"timeField": "at"}} if was_series else {}).insert_one({"at": datetime.datetime(2027, 1, 1)})
+    waybill("export", "--uri", own.uri, "--out", tmp_path, "--db", "shop")
+    db[name].drop()
+    db.readings.insert_one({"_id": 1})
+    waybill("export", "--uri", own.uri, "--out", tmp_path, "--db", "shop")
+    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert db.list_collection_names() == ["readings"] and ids(db.readings.find()) == [1]
 
 
 def test_a_replacement_that_loses_documents_after_its_load_replaces_nothing(own, client, monday):

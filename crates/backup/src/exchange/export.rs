@@ -23,6 +23,8 @@ use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
 
+const HIDDEN_NAME_BYTES_MAX: usize = 255 - "..dropped".len();
+
 #[derive(clap::Args)]
 pub struct ExportArgs {
     #[command(flatten)]
@@ -234,20 +236,25 @@ impl Export<'_> {
 
 /// Those of collections that have been dropped since an earlier export. They may be the last copy, so they are kept.
 fn hide_stale_files(directory: &Path, definitions: &[Definition]) -> Result<()> {
-    let is_view = BTreeMap::from_iter(definitions.iter().map(|it| (stem_of(&it.name), it.is_view())));
+    let present = BTreeMap::from_iter(definitions.iter().map(|it| (stem_of(&it.name), it)));
     let paths = entries(directory)?;
     let marked = Vec::from_iter(paths.iter().filter_map(|path| stem_of_mark(path)).map(str::to_owned));
     let files = name_files(paths);
     let mut dumped = stems_with_metadata(&files);
     dumped.extend(marked.iter().cloned());
     for (name, path) in &files {
-        if dumped.contains(&name.stem) && is_view.get(&name.stem).is_none_or(|&it| it && name.format.is_some()) {
-            let hidden = path.with_file_name(format!(".{}.dropped", path.file_name().unwrap_or_default().display()));
+        let has_buckets = Name::of(path).is_some_and(|own| own.stem != name.stem);
+        let is_unlike = |it: &&Definition| it.is_view() && name.format.is_some() || has_buckets && !it.is_time_series();
+        if dumped.contains(&name.stem) && present.get(&name.stem).is_none_or(is_unlike) {
+            // The end of a long name has its digest.
+            let file = path.file_name().unwrap_or_default().to_string_lossy();
+            let end = &file[file.ceil_char_boundary(file.len().saturating_sub(HIDDEN_NAME_BYTES_MAX))..];
+            let hidden = path.with_file_name(format!(".{end}.dropped"));
             eprintln!("warning: {} is of a collection that has gone. It is now {}", path.display(), hidden.display());
             fs::rename(path, hidden)?;
         }
     }
-    for stem in marked.into_iter().filter(|stem| !is_view.contains_key(stem)) {
+    for stem in marked.into_iter().filter(|stem| !present.contains_key(stem)) {
         fs::remove_file(directory.join(stem + UNFINISHED))?;
     }
     Ok(())
