@@ -236,3 +236,13 @@ def test_a_lost_reply_does_not_fail_a_time_series(own, client, tmp_path):
     with relay(own, lambda name, _, frame: name == "dropIndexes" and not lost and not lost.append(exchange(own.ports[0], frame))) as uri:
         waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
     assert lost and state(client) == before
+
+
+def test_old_duplicates_of_a_shard_key_pass_its_prepare_unique(own, client, tmp_path):
+    db = client.shop
+    client.admin.command("shardCollection", db.invoices.full_name, key={"number": 1})
+    db.invoices.insert_many({"_id": id, "number": 7} for id in (1, 2))
+    db.command("collMod", "invoices", index={"name": "number_1", "prepareUnique": True})
+    waybill("export", "--uri", own.uri, "--out", tmp_path, "--db", "shop")
+    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert sorted(ids(db.invoices.find())) == [1, 2] and db.invoices.index_information()["number_1"]["prepareUnique"]

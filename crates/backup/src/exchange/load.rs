@@ -7,7 +7,7 @@ use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Cap, Code, field};
 
 use crate::client::{Batch, Client, InsertMode, Refusal, code_of};
-use crate::definition::{Definition, ShardKeys};
+use crate::definition::{Definition, PREPARE_UNIQUE, ShardKeys};
 use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::records::{Position, Record};
@@ -157,7 +157,10 @@ impl Load<'_> {
     fn insert(&self, client: &mut Client, batch: &Batch) -> Result<Vec<(usize, Refusal)>> {
         let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
         let refusals = client.insert(names, batch, mode)?;
-        let may_be_twin = |(_, refusal): &(usize, Refusal)| refusal.is_of_a_taken_id();
+        // The index of a shard key is made first, and may be younger than some duplicates.
+        let is_prepared = self.definition.indexes.iter().any(|index| field(index, PREPARE_UNIQUE).is_some());
+        let may_be_twin =
+            |(_, it): &(usize, Refusal)| it.is_of_a_taken_id() || is_prepared && it.code == Code::DuplicateKey.0;
         if !self.may_have_twins || !refusals.iter().any(may_be_twin) || !client.is_waybill()? {
             return Ok(refusals);
         }
