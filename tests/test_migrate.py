@@ -104,6 +104,21 @@ def test_a_busy_source_arrives_whole_through_kills(pair, migration):
     migration.check()
 
 
+def test_a_name_that_a_restore_closes_in_the_source_stays_open_in_the_target(migration):
+    old = migration.old
+    old.prices.insert_one({})
+    with migration.following():
+        pass
+    old.command("collMod", "prices", restoring="replacing")
+    with started(*migration.flags) as process:
+        eventually(lambda: process.poll() is not None, "it meets the closed name")
+    assert migration.new.prices.count_documents({}) == 1
+    old.command("collMod", "prices", restoring="off")
+    old.prices.insert_one({})
+    migration.cut_over()
+    migration.check()
+
+
 def test_changes_of_definition_are_followed(migration):
     old = migration.old
     for name in ("kept", "dropped", "renamed", "returns", "remade"):

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, field};
+use waybill_protocol::RESTORING_OPTION;
 
 use super::state::{Carried, Exact, StateFile};
 use super::survey::{obstacle, rehearse, zones_to_carry};
@@ -189,6 +190,10 @@ fn change_options(wanted: &Definition, old: &RawDocumentBuf, held: &RawDocumentB
     let removed = defaults.iter().flatten().filter(|(name, _)| is_removed(name.as_str()));
     let set = wanted.options.iter().flatten().filter(|(name, value)| is_set(name.as_str(), *value));
     set.chain(removed).for_each(|(name, value)| command.append(name, value));
+    // Release 0.3.0 carried it.
+    if field(old, RESTORING_OPTION).is_some() {
+        command.append(<&bson::raw::CStr>::try_from(RESTORING_OPTION)?, "off");
+    }
     target.change(&wanted.database, &command)
 }
 

@@ -4,14 +4,15 @@ use anyhow::{Context, Result, ensure};
 use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, Uuid, rawdoc};
 use serde::{Deserialize, Serialize};
+use waybill_protocol::RESTORING_OPTION;
 
 use super::MigrateArgs;
 use crate::client::{Client, code_of};
-use crate::definition::{Definition, OUT_STAGING, ShardKeys, list_databases, list_names, without};
+use crate::definition::{Definition, OUT_STAGING, STAGING, ShardKeys, list_databases, list_names, without};
 use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 
 pub(super) const SCRATCH: &str = "waybill-migrate";
-const NEVER_CARRIED: [&str; 4] = ["admin", "config", "local", SCRATCH];
+const NEVER_CARRIED: [&str; 5] = ["admin", "config", "local", SCRATCH, STAGING];
 
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
 pub(super) struct Selection {
@@ -102,6 +103,8 @@ impl Selection {
         for definition in &mut definitions {
             let namespace = definition.namespace();
             definition.shard_key = keys.as_ref().and_then(|keys| keys.of(definition));
+            // A restore in the source is no business of the target's.
+            definition.options = without(&definition.options, RESTORING_OPTION);
             definition.indexes.retain(|it| !self.excludes_index(&namespace, it));
             // Waybill's can be followed and written by `_id`, as any collection can.
             if definition.is_time_series() {
