@@ -10,7 +10,7 @@ use waybill_protocol::RESTORING_OPTION;
 use super::state::{Carried, Exact, StateFile};
 use super::survey::{obstacle, rehearse, zones_to_carry};
 use crate::client::{Client, code_of, may_pass};
-use crate::definition::{Definition, LIFETIME, PREPARE_UNIQUE, without};
+use crate::definition::{Definition, LIFETIME, PREPARE_UNIQUE, list_names, without};
 use crate::key_zones::ZoneRanges;
 
 /// By namespace, all that is carried of a collection but its documents.
@@ -96,7 +96,11 @@ fn align_one(
     let zone_ranges = zones_to_carry(wanted, zones, target)?;
     record(file, &namespace, |carried| *carried = Carried::default())?;
     wanted.drop_as_it_is(target)?;
-    wanted.create_without_indexes(target)?;
+    if let Err(error) = wanted.create_without_indexes(target) {
+        let Some(rival) = emptied_rival(wanted, &error, target)? else { return Err(error) };
+        target.change(&rival, &rawdoc! {"dropDatabase": 1})?;
+        wanted.create_without_indexes(target)?;
+    }
     wanted.set_zone_ranges(target, zone_ranges)?;
     create_indexes(file, wanted, target)?;
     wanted.shard(target)?;
@@ -107,6 +111,16 @@ fn align_one(
     let made = held(wanted, target)?.uuid;
     record(file, &namespace, |it| (it.identity, it.made, it.is_copied) = (identity, made, wanted.is_view()))?;
     Ok(Vec::new())
+}
+
+/// MongoDB keeps the name of a database that has lost its last collection, and refuses it in another case. Only the error names it.
+fn emptied_rival(wanted: &Definition, error: &anyhow::Error, target: &mut Client) -> Result<Option<String>> {
+    let message = format!("{error:#}");
+    let is_rival = |name: &&str| *name != wanted.database && name.eq_ignore_ascii_case(&wanted.database);
+    match message.split(['[', ']']).find(is_rival).filter(|_| code_of(error) == Some(Code::DatabaseDifferCase.0)) {
+        Some(rival) if list_names(target, rival)?.iter().all(|name| name == "system.views") => Ok(Some(rival.into())),
+        _ => Ok(None),
+    }
 }
 
 /// Gives the indexes that must wait, or nothing if it must be made again.
