@@ -26,6 +26,7 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     let interrupted = up::watch_for_interruption()?;
     let (layout, old, new) = begin(dir, name)?;
     let mut reported_at: Option<Instant> = None;
+    let mut stuck_since = Some(Instant::now());
     loop {
         let status = ProcessStatus::ask(&layout, new.clone());
         if status.pid.is_none() {
@@ -36,6 +37,15 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
         if let Some(wait) = status.wait().filter(|_| reported_at.is_none_or(|at| at.elapsed() >= REPORT_EVERY)) {
             eprintln!("{} is waiting for {wait}", new.name);
             reported_at = Some(Instant::now());
+            match stuck_since {
+                Some(_) if !may_need(&layout, &old) => stuck_since = reported_at,
+                Some(since) if since.elapsed() >= SETTLING_MAX => {
+                    eprintln!("{name} may still be a member, and its group has stopped, so it is started again.");
+                    launch::start(&layout, &old, launch::Start::Again)?;
+                    stuck_since = None;
+                }
+                _ => {}
+            }
         }
         ensure!(
             !interrupted.load(Ordering::Relaxed),
@@ -53,6 +63,15 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     eprintln!("{BEFORE_DELETING}");
     println!("{}", new.name);
     Ok(())
+}
+
+/// Whether it is stopped, though it has a disk, and all the others run and none serves. Rebooted ones must hear from every member.
+fn may_need(layout: &Layout, old: &Process) -> bool {
+    let mut others = old.group().into_iter().flat_map(|group| layout.members(group));
+    let is_waiting = |status: ProcessStatus| status.wait().is_some() && !status.is_healthy();
+    launch::pid(layout, old).is_none()
+        && layout.data_dir(old).exists()
+        && others.all(|other| is_waiting(ProcessStatus::ask(layout, other)))
 }
 
 /// For replacements that have carried on by themselves.

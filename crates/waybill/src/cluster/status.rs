@@ -20,6 +20,8 @@ const CUT_OFF: &str = "cut off";
 pub(crate) struct ClusterStatus {
     pub uri: String,
     pub processes: Vec<ProcessStatus>,
+    /// Nodes that are not listed, but may still be members.
+    being_replaced: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -62,7 +64,8 @@ impl ClusterStatus {
                 layout.processes().into_iter().map(|process| scope.spawn(|| ProcessStatus::ask(layout, process)));
             asked.collect::<Vec<_>>().into_iter().map(|answer| answer.join().expect("asking cannot panic")).collect()
         });
-        Self { uri: layout.uri(), processes }
+        let being_replaced = layout.unfinished_replacements().into_iter().map(|(old, _)| old.name).collect();
+        Self { uri: layout.uri(), processes, being_replaced }
     }
 
     pub(crate) fn has_primary(&self, group: GroupId) -> bool {
@@ -83,7 +86,9 @@ impl ClusterStatus {
         let console = self.console().map(|address| format!("\nConsole: {address}")).unwrap_or_default();
         let cut_off = self.processes.iter().filter(|it| it.is_cut_off());
         let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
-        format!("{rows}\n\n{verdict}{cut_off}{console}\n{}", self.uri)
+        let unfinished = |old| format!(" {old} may be a member until `cluster replace {old}` has finished.");
+        let unfinished: String = self.being_replaced.iter().map(unfinished).collect();
+        format!("{rows}\n\n{verdict}{cut_off}{unfinished}{console}\n{}", self.uri)
     }
 
     /// That of the first router which is up.
