@@ -121,7 +121,7 @@ impl Layout {
     }
 
     /// Neighbours with one owner are joined, so that a split changes nothing here.
-    pub(crate) fn owners(&self) -> Vec<(Document, GroupId)> {
+    pub fn owners(&self) -> Vec<(Document, GroupId)> {
         let starts = self.encoded_starts().expect("bounds are checked before they are stored");
         let mut owners: Vec<_> = starts.into_iter().zip(self.ranges.iter().map(|range| range.group)).collect();
         owners.dedup_by_key(|(_, group)| *group);
