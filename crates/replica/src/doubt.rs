@@ -12,9 +12,11 @@
 //! empty one. That loses nothing of the group's, since its part of the group's log ended before the membership's entry, which
 //! is committed. But a router that knew no better may have written to a fork, so the data is set aside first; see `given_up`.
 //!
+//! A peer at the gate may be an old disk that has merely forgotten this one. So its denial counts only once every voter has spoken.
+//!
 //! The later membership is not synced meanwhile, so a member that crashes in doubt comes to doubt again.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use waybill_protocol::{MemberId, Membership, Rule};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
@@ -27,8 +29,16 @@ use crate::message::{Body, PeerMessage};
 pub(crate) struct Doubt {
     /// The gate as it was, if the doubt has closed it.
     suspended: Option<Gate>,
-    /// The voters that have their own disks, and do not know this one.
-    denials: BTreeSet<MemberId>,
+    /// The voters that have spoken, and do not know this disk.
+    denials: BTreeMap<MemberId, Denial>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Denial {
+    /// It has lost its own disk, or doubts it.
+    Worthless,
+    AtGate,
+    PastGate,
 }
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
@@ -55,7 +65,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         // As a primary, it may just have sent its entries to the new members.
         self.outbox = Default::default();
-        self.doubt = Some(Doubt { suspended, denials: BTreeSet::new() });
+        self.doubt = Some(Doubt { suspended, denials: BTreeMap::new() });
         self.probe_peers();
     }
 
@@ -70,6 +80,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
             // How a build of format 30 answers.
             Body::Outranked { rival, .. } => (rival.disk_generation, message.disk_generation.is_held, self.term()),
+            _ if message.is_from_doubter() => Default::default(),
             _ => return,
         };
         let is_known = known.number > 0 && self.has_held_or_claimed(known);
@@ -81,14 +92,22 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.restart_election_timer();
                 self.mark_sync();
             }
-        } else if let Some(doubt) = self.doubt.as_mut().filter(|_| has_disk && self.size.votes(from)) {
-            doubt.denials.insert(from);
+        } else if let Some(doubt) = self.doubt.as_mut().filter(|_| self.size.votes(from)) {
+            let denial = if message.disk_generation.is_held { Denial::PastGate } else { Denial::AtGate };
+            doubt.denials.insert(from, if has_disk { denial } else { Denial::Worthless });
         }
+    }
+
+    fn is_denied(&self, doubt: &Doubt) -> bool {
+        let have_all_spoken = self.voting_peers().all(|peer| doubt.denials.contains_key(&peer.member));
+        let least = if have_all_spoken { Denial::AtGate } else { Denial::PastGate };
+        let count = doubt.denials.values().filter(|denial| **denial >= least).count();
+        count + usize::from(self.is_voter()) > self.peers_needed()
     }
 
     /// Called at each tick.
     pub(crate) fn tend_doubt(&mut self) {
-        if self.doubt.as_ref().is_none_or(|doubt| doubt.denials.len() < self.peers_needed()) {
+        if self.doubt.as_ref().is_none_or(|doubt| !self.is_denied(doubt)) {
             return;
         }
         self.applier.tick(self.config.heartbeat);

@@ -128,11 +128,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         let addressed = message.addressee == Some(self.incarnation);
-        if self.doubt.is_some() {
-            return addressed.then_some(message.from);
-        }
         if message.is_from_doubter() {
             return Some(message.from);
+        }
+        if self.doubt.is_some() {
+            return addressed.then_some(message.from);
         }
         // Two that are both outranked must be able to tell each other.
         if matches!(message.body, Body::Outranked { .. }) {

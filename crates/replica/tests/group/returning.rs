@@ -116,6 +116,34 @@ fn so_does_one_that_had_been_stopped_at_the_gate() {
     }
 }
 
+#[test]
+fn so_does_one_that_an_old_disk_has_forgotten() {
+    for seed in 0..6 {
+        let mut group = with_five_places(Group::new(seed, |_| {}));
+        let [primary, old, away] = group.roles();
+        let copy = copy_of(&group, old);
+        group.lose_power(away);
+        group.start(away);
+        group.run(3000);
+        group.isolate(away);
+        group.start(3);
+        group.run(3000);
+        group.crash(3);
+        reboot_on(&mut group, old, copy);
+        group.run_until("it has heard of the fourth, and is at the gate", |group| {
+            let status = group.status(old);
+            status.members.len() == 4 && status.waiting_for.is_some_and(|it| it.starts_with("an answer"))
+        });
+        group.heal();
+        cut(&mut group, &[away, old], &[primary]);
+        group.run(3000);
+        assert_eq!(group.status(away).members.len(), 4);
+        recover(&mut group);
+        let counters = group.status(away).counters;
+        assert_eq!((counters.lost_disks, counters.histories_set_aside), (0, 0));
+    }
+}
+
 /// Returns the primary, the member whose old machine is now its twin, and the third.
 fn old_machine_beside_its_successor(seed: u64) -> (Group, [usize; 3]) {
     let mut group = Group::new(seed, |_| {});
