@@ -114,6 +114,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.finish_applying();
         let is_empty = self.log().end().index.0 == 0;
         if is_empty || !self.applier.is_busy() && self.set_aside(Parting::Unknown) && self.wipe_store() {
+            // No copy is needed while the others' logs are whole. One that waited for a copy could not lead, whatever its log held.
+            self.applier.damage.take_if(|_| !is_empty);
             self.start_as_empty();
         }
     }

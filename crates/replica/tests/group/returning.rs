@@ -275,3 +275,19 @@ fn an_empty_node_finds_its_group_through_the_fourth_and_fifth_members() {
     start_replacement(&mut group, 0);
     group.run_until("it has heard who the members are", |group| group.status(0).members.len() == 5);
 }
+
+#[test]
+fn a_disk_from_before_the_members_changed_catches_up_from_a_log_that_is_whole() {
+    let mut group = with_five_places(Group::new(1, |_| {}));
+    let [primary, old, _] = group.roles();
+    let copy = copy_of(&group, old);
+    group.start(3);
+    group.lose_power(old);
+    group.start(old);
+    group.run(5000);
+    group.members.iter().for_each(|member| member.disk.0.borrow_mut().checkpoint_delays = u32::MAX);
+    reboot_on(&mut group, old, copy);
+    group.write(10);
+    group.run_until("it has caught up", |group| group.status(old).applied == group.status(primary).applied);
+    assert_eq!(group.status(old).counters.histories_set_aside, 1);
+}
