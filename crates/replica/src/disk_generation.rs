@@ -20,7 +20,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use waybill_protocol::{Instant, MemberId, Rule};
+use waybill_protocol::{Instant, MemberId, Membership, Rule};
 use waybill_storage::{DiskGeneration, DiskGenerations, LogFiles, MarkFile, ReplicaStore, Vouching};
 
 use crate::Replica;
@@ -153,11 +153,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         disk_generation.is_same_as(self.disk_generation_of(peer))
     }
 
-    /// From a peer's report.
+    /// From a peer's report. A vacant place's number is kept too, or its next holder could be given one that has been used.
     pub(crate) fn note_disk_generations(&mut self, disk_generations: &DiskGenerations) {
         for (&member, &disk_generation) in disk_generations {
             if self.peers.iter().any(|peer| peer.member == member) {
                 self.note_disk_generation(member, disk_generation);
+            } else if (self.group_size() as u64 + 1..=Membership::SIZE_MAX as u64).contains(&member.0)
+                && disk_generation.outranks(self.disk_generation_of(member))
+            {
+                self.log_mut().set_disk_generation(member, disk_generation);
             }
         }
     }

@@ -44,7 +44,7 @@ pub(crate) fn reboot_on(group: &mut Group, member: usize, image: Image) {
     group.start(member);
 }
 
-fn shrink(group: &mut Group) {
+pub(crate) fn shrink(group: &mut Group) {
     for _ in 0..100 {
         if let Some(primary) = group.primary() {
             if group.status(primary).members.len() == 3 {

@@ -4,7 +4,7 @@ use waybill_protocol::{NEWEST_FORMAT, Rule};
 
 use crate::chaos::{for_each_seed, loses_writes, recover};
 use crate::disk::Image;
-use crate::five::{copy_of, cut, five, reboot_on, with_five_places};
+use crate::five::{copy_of, cut, five, reboot_on, shrink, with_five_places};
 use crate::harness::Group;
 use crate::identity::start_new_machine;
 use crate::replacing::start_replacement;
@@ -142,6 +142,29 @@ fn so_does_one_that_an_old_disk_has_forgotten() {
         let counters = group.status(away).counters;
         assert_eq!((counters.lost_disks, counters.histories_set_aside), (0, 0));
     }
+}
+
+#[test]
+fn a_new_fifth_is_not_outranked_by_one_that_most_have_had_time_to_forget() {
+    let (mut group, _) = five(1);
+    group.lose_power(4);
+    recover(&mut group);
+    shrink(&mut group);
+    group.run(3000);
+    let [primary, backup, _] = group.roles();
+    for member in [backup, primary] {
+        reboot_on(&mut group, member, Image::default());
+        group.run(5000);
+    }
+    let third = 3 - primary - backup;
+    group.isolate(third);
+    group.write(1);
+    [3, 4].into_iter().for_each(|member| group.start(member));
+    group.run(5000);
+    recover(&mut group);
+    group.run(3000);
+    let counters = group.status(4).counters;
+    assert_eq!((counters.lost_disks, counters.proven_by_peers), (0, 1));
 }
 
 /// Returns the primary, the member whose old machine is now its twin, and the third.
