@@ -22,6 +22,8 @@
 //! Invariant: a node that has been replaced does not come back by the flags that once seated it. On an empty directory those are all
 //! that is left of it, so the group records each replacement, and repeats one only for an application that names the present holder.
 
+use std::collections::BTreeSet;
+
 use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, VersionGate, decode};
 use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry};
 
@@ -66,9 +68,10 @@ pub(crate) struct Replacing {
     pub(crate) voters_sync: u64,
     /// This node has asked to replace a member, and is not one yet.
     pub(crate) is_applicant: bool,
-    /// It stays only until another member has synced the news. Were all others to forget it, they would wait at the
-    /// gate for this node.
+    /// It stays only until more members have synced the news than may lose their disks. Were all to forget it, they would
+    /// wait at the gate for this node.
     pub(crate) is_replaced: bool,
+    dismissed_by: BTreeSet<MemberId>,
     refusal: Option<Refused>,
     /// The latest that it has applied with.
     invitation: Option<Invitation>,
@@ -209,8 +212,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    pub(crate) fn handle_dismissal(&mut self, version: u32) {
-        if self.replacing.is_replaced && version >= self.replacing.version {
+    pub(crate) fn handle_dismissal(&mut self, from: MemberId, version: u32) {
+        if !self.replacing.is_replaced || version < self.replacing.version {
+            return;
+        }
+        self.replacing.dismissed_by.insert(from);
+        // A later membership was committed by a majority that had this one.
+        if self.replacing.dismissed_by.len() > (self.voters() - 1) / 2 || version > self.replacing.version {
             // It will never rejoin, so it cannot learn whether its group has given up any of its writes.
             self.stop(format!(
                 "{}. Its data directory may be deleted. But if anyone has vouched for a disk of this group, read it \
@@ -260,7 +268,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn membership_waits_for(&self) -> Option<String> {
         if self.replacing.is_replaced {
-            return Some(format!("another member to let it stop, because {}", self.epitaph()));
+            return Some(format!("the other members to let it stop, because {}", self.epitaph()));
         }
         self.replacing.is_applicant.then(|| match &self.replacing.refusal {
             Some(Refused { reason, .. }) => {

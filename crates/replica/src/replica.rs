@@ -216,7 +216,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),
             Body::Farewell(membership) => self.handle_farewell(from, membership),
-            Body::Dismissal { version } => self.handle_dismissal(version),
+            Body::Dismissal { version } => self.handle_dismissal(from, version),
             Body::Pin(index) => self.handle_pin(from, index),
             Body::RequestCheckpoint { at_least, committed } => {
                 self.handle_checkpoint_request(from, at_least, committed)

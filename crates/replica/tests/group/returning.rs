@@ -167,6 +167,26 @@ fn a_new_fifth_is_not_outranked_by_one_that_most_have_had_time_to_forget() {
     assert_eq!((counters.lost_disks, counters.proven_by_peers), (0, 1));
 }
 
+#[test]
+fn a_node_that_has_lost_its_place_stays_until_no_lost_disk_can_undo_that() {
+    let mut group = Group::new(1, |_| {});
+    let [primary, old, third] = group.roles();
+    start_replacement(&mut group, old);
+    group.run_until("it is accepted", |group| group.status(primary).counters.replacements_accepted == 1);
+    group.crash(old);
+    group.swap_twins();
+    group.twin = None;
+    // The third has the entry, and never hears that it is committed.
+    group.run_until("it is sent", |group| group.status(third).last_index == group.status(primary).last_index);
+    (group.cut[primary][third], group.cut[old][third]) = (true, true);
+    // The harness fails if the old node stops.
+    group.run(500);
+    assert_eq!([primary, old, third].map(|member| group.replica(member).membership().version()), [1, 1, 0]);
+    group.crash(primary);
+    group.heal();
+    group.run_until("the third has heard", |group| group.status(third).members[old] == "new");
+}
+
 /// Returns the primary, the member whose old machine is now its twin, and the third.
 fn old_machine_beside_its_successor(seed: u64) -> (Group, [usize; 3]) {
     let mut group = Group::new(seed, |_| {});
