@@ -29,6 +29,7 @@ mod peers;
 mod processor;
 mod progress;
 mod readable;
+mod refounding;
 mod relay;
 mod replica;
 mod replication;

@@ -41,7 +41,7 @@ pub const PAST_REPLACEMENT_PREFIX: &[u8] = b"#replaced ";
 
 impl Application {
     /// The address of the node to be replaced and, if it is given, the version that seated that node.
-    fn predecessor(&self) -> Option<(&str, Option<&str>)> {
+    pub(crate) fn predecessor(&self) -> Option<(&str, Option<&str>)> {
         let replaces = self.replaces.as_deref()?;
         Some(replaces.split_once('@').map_or((replaces, None), |(address, since)| (address, Some(since))))
     }
@@ -124,13 +124,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// With every disk empty, nobody is left to accept it. It goes on as it would have without `--replaces`: the gate holds it
-    /// until an operator vouches, and it stops if a disk comes back that has its place at another address.
-    pub(crate) fn stop_applying_if_group_is_lost(&mut self) {
-        let is_lost = self.replacing.version == 0 && self.peers.iter().all(|peer| peer.is_empty);
-        self.replacing.is_applicant &= !(is_lost && Size::AS_FOUNDED.votes(self.config.member));
-    }
-
     fn own_address(&self) -> &str {
         &self.config.addresses[self.config.member.0 as usize - 1]
     }
@@ -156,7 +149,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let is_changed = |member: &MemberId| membership.replacement(*member) != self.membership().replacement(*member);
         let changed: Vec<_> = (1..=Membership::SIZE_MAX as u64).map(MemberId).filter(is_changed).collect();
-        if changed.contains(&own) {
+        let keeps_its_disk = self.is_unnamed_founder() && self.is_named_in(&membership) && !self.gate.is_lost();
+        if changed.contains(&own) && !keeps_its_disk {
             if self.is_named_in(&membership) && self.gate.is_closed() {
                 self.gate = Gate::Closed { lost: Some("new".to_owned()) };
                 (self.replacing.is_applicant, self.replacing.refusal) = (false, None);
@@ -181,7 +175,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn has_strayed(&self, peer: MemberId, theirs: &[String]) -> bool {
         let ours = self.addresses();
         let agrees_on = |member: MemberId| ours.get(member.0 as usize - 1) == theirs.get(member.0 as usize - 1);
-        self.gate.is_lost() && ours.len() == theirs.len() && agrees_on(peer) && !agrees_on(self.config.member)
+        let is_elsewhere = !agrees_on(self.config.member) && !self.is_predecessor_in(theirs);
+        self.gate.is_lost() && ours.len() == theirs.len() && agrees_on(peer) && is_elsewhere
     }
 
     pub(crate) fn stop_straying(&mut self, theirs: &[String]) {
@@ -236,18 +231,26 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// Every tick, while it is not a member.
+    /// Every tick, while it is not a member, or is not named as one.
     pub(crate) fn ask_to_join_or_leave(&mut self) {
         if self.replacing.is_replaced {
             return self.send_to_all(&Body::Farewell(self.membership().clone()));
         }
+        self.send_to_all(&Body::Apply(self.application()));
+    }
+
+    pub(crate) fn application(&self) -> Application {
         let replaces = self.config.replaces.clone();
         let (address, invitation) = (self.own_address().to_owned(), self.replacing.invitation);
-        self.send_to_all(&Body::Apply(Application { member: self.config.member, replaces, address, invitation }));
+        Application { member: self.config.member, replaces, address, invitation }
+    }
+
+    fn is_applying(&self) -> bool {
+        self.replacing.is_applicant || self.is_unnamed_founder() && self.gate.is_open()
     }
 
     pub(crate) fn handle_invitation(&mut self, invitation: Invitation) {
-        if self.replacing.is_applicant && self.replacing.invitation < Some(invitation) {
+        if self.is_applying() && self.replacing.invitation < Some(invitation) {
             self.replacing.invitation = Some(invitation);
             self.ask_to_join_or_leave();
         }
@@ -255,12 +258,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_refusal(&mut self, application: &Application, reason: String, voids: Invitation) {
         let is_overtaken = Some(voids) < self.replacing.invitation;
-        if !self.replacing.is_applicant || application.address != self.own_address() || is_overtaken {
+        if !self.is_applying() || application.address != self.own_address() || is_overtaken {
             return;
         }
         let goes_on = |run: &&Refused| self.now - run.last_at <= self.election_timeouts(REFUSAL_LAPSES);
         let first_at = self.replacing.refusal.as_ref().filter(goes_on).map_or(self.now, |run| run.first_at);
-        if self.now - first_at > self.election_timeouts(REFUSAL_FINAL) {
+        if self.replacing.is_applicant && self.now - first_at > self.election_timeouts(REFUSAL_FINAL) {
             self.stop(format!("the group refuses this replacement: {reason}"));
         }
         self.replacing.refusal = Some(Refused { reason, first_at, last_at: self.now });
@@ -270,7 +273,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.replacing.is_replaced {
             return Some(format!("the other members to let it stop, because {}", self.epitaph()));
         }
-        self.replacing.is_applicant.then(|| match &self.replacing.refusal {
+        self.is_applying().then(|| match &self.replacing.refusal {
             Some(Refused { reason, .. }) => {
                 format!("the primary to accept it as a member; so far it refuses: {reason}")
             }
@@ -309,10 +312,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.send(member, Body::Refusal { application, reason, voids: invitation });
         } else if application.invitation != Some(invitation) {
             self.send(member, Body::Invite(invitation));
-        } else if self.may_propose() && !self.is_replacing() {
+        } else {
+            self.accept(application);
+        }
+    }
+
+    pub(crate) fn accept(&mut self, application: Application) {
+        if self.may_propose() && !self.is_replacing() {
             let key =
                 application.key().filter(|_| VersionGate::PAST_REPLACEMENTS.is_open_at(self.config.required_format));
-            self.propose_membership(&self.membership().replacing(member, application.address), key.as_deref());
+            let next = self.membership().replacing(application.member, application.address);
+            self.propose_membership(&next, key.as_deref());
             self.counters.replacements_accepted += u64::from(application.replaces.is_some());
         }
     }
@@ -353,7 +363,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// Until the newcomer has caught up, the others must make a majority.
-    fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
+    pub(crate) fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
         self.size.votes(member).then_some(())?;
         let others = || self.voting_backups().filter(|backup| backup.member != member);
         let is_short = others().filter(|backup| backup.is_fit_and_level()).count() < self.peers_needed();

@@ -197,6 +197,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                     self.handle_report(from, message.sender, nonce, report);
                 }
             }
+            Body::Outranked { rival, addresses } if self.must_apply_again(rival, &addresses) => {
+                self.replacing.is_applicant = true
+            }
             Body::Outranked { rival, .. } => self.handle_outranked(from, rival),
             Body::Append(append) => self.handle_append(from, append),
             Body::Appended { term, through } => self.handle_appended(from, term, through),
@@ -270,6 +273,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.applier.tick(self.config.heartbeat);
             self.request_echoes(overdue);
             self.send_heartbeats();
+            self.ask_to_be_named();
             self.tend_size();
             self.tend_handover();
             self.tend_resync();

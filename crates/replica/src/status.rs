@@ -124,7 +124,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn status(&self) -> ReplicaStatus {
         let recovering = self.recovery_waits_for();
         let state = match recovering {
-            _ if self.is_primary() => State::Primary,
+            // Its group is not yet whole, whoever leads it.
+            _ if self.is_primary() && !self.is_unnamed_founder() => State::Primary,
             None => State::Backup,
             Some(_) => State::Recovering,
         };

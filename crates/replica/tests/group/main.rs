@@ -10,6 +10,7 @@ mod gate;
 mod given_up;
 mod harness;
 mod identity;
+mod refounding;
 mod replacing;
 mod restored;
 mod resync;

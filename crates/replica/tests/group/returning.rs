@@ -246,30 +246,6 @@ fn so_it_does_when_it_hears_nobody_or_only_a_member_that_the_successor_does_not_
 }
 
 #[test]
-fn a_lost_group_is_formed_again_though_its_members_were_replacements() {
-    for (replacements, is_by_vouching) in (1..=3).flat_map(|count| [(count, false), (count, true)]) {
-        let mut group = Group::unformed(1, |config| config.bootstrap = !is_by_vouching);
-        let restart_all = |group: &mut Group| {
-            for member in 0..3 {
-                group.config.replaces = (member < replacements).then(|| format!("old-{member}"));
-                group.config.began_as_replacement = member < replacements;
-                group.crash(member);
-                group.start(member);
-            }
-        };
-        restart_all(&mut group);
-        group.run(3000);
-        assert!(!is_by_vouching || group.primary().is_none() && group.vouch(replacements % 3));
-        group.write(10);
-        group.settle();
-        group.config.bootstrap = false;
-        restart_all(&mut group);
-        group.write(10);
-        group.settle();
-    }
-}
-
-#[test]
 fn a_replacement_is_repeated_only_on_purpose() {
     let mut group = Group::new(1, |config| config.required_format = NEWEST_FORMAT);
     let mut is_seated = |address: &str, replaces: &str| {
