@@ -1,7 +1,8 @@
 //! One group's elections, replication and rollback, with members that restart on old or empty disks.
 //!
 //! A vote or an acknowledgement is counted in a later step than it is given, so it may outlive the disk that it rested
-//! on. Each primary logs one entry, so a log is a set of terms.
+//! on. Each primary logs one entry, so a log is a set of terms. Any member may be late to sync its log, and two backups
+//! then make a majority without their primary.
 //!
 //! With `beyond`, one fault from outside the fault model is added, at a moment when the other members know of the latest
 //! write. No primary may then lack it, though the group may stop for good.
@@ -16,9 +17,13 @@ pub(crate) struct Group {
     /// Of one member, or of all at once.
     pub(crate) restarts_max: u8,
     pub(crate) disk_losses_max: u8,
+    pub(crate) syncs_late: bool,
     pub(crate) beyond: Option<Beyond>,
     pub(crate) without: Option<Rule>,
 }
+
+pub(crate) const SMALL: Group =
+    Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, syncs_late: true, beyond: None, without: None };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Beyond {
@@ -35,6 +40,9 @@ pub(crate) enum Rule {
     AdoptTerm,
     NeverVoteInAdoptedTerm,
     Floor,
+    NameDisks,
+    SyncBeforeAcknowledging,
+    SyncBeforeCountingItself,
     ReportKnownCommit,
     VoteByKnownCommit,
     StandByKnownCommit,
@@ -65,13 +73,22 @@ enum Role {
     Backup,
     /// With whether a vote for it is on its way.
     Candidate(bool),
-    /// With whether an acknowledgement of its log is on its way.
-    Primary(bool),
+    Primary(Acknowledgements),
+}
+
+/// Those of a primary's log that it has, or that are on their way. Each field has a bit for each member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Acknowledgements {
+    from: u8,
+    /// These have since asked the other backup for a new disk generation.
+    outranked: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub(crate) struct State {
     disks: [Disk; MEMBERS],
+    /// What a crash would leave of each log.
+    synced: [Log; MEMBERS],
     roles: [Role; MEMBERS],
     /// Each member's latest answer from each peer, since it started: a term and a log end.
     reports: [[Option<(u8, u8)>; MEMBERS]; MEMBERS],
@@ -102,11 +119,16 @@ pub(crate) enum Action {
         primary: usize,
         backup: usize,
     },
+    Acknowledge {
+        primary: usize,
+        backup: usize,
+    },
+    Sync(usize),
     Heartbeat {
         primary: usize,
         backup: usize,
     },
-    /// A vote or an acknowledgement arrives. With its own, the member has a majority.
+    /// Votes or acknowledgements arrive, and make a majority.
     Count(usize),
     Probe {
         asker: usize,
@@ -142,6 +164,13 @@ impl Group {
     }
 
     fn probe(&self, state: &mut State, asker: usize, peer: usize) -> Option<()> {
+        state.sync(peer);
+        let third = (0..MEMBERS).find(|member| ![asker, peer].contains(member))?;
+        if !state.is_open(asker)
+            && let Role::Primary(acknowledgements) = &mut state.roles[third]
+        {
+            acknowledgements.outranked |= acknowledgements.from & 1 << asker;
+        }
         let claim = |disk: Disk| end(disk.log).max(if disk.learner { disk.floor } else { 0 });
         let claimed = claim(state.disks[peer]).max(self.heard(state, peer, Rule::ReportKnownCommit));
         state.reports[asker][peer] = Some((state.disks[peer].term, claimed));
@@ -166,6 +195,35 @@ impl Group {
         state.roles[asker] = Role::Backup;
         Some(())
     }
+
+    fn acknowledge(&self, state: &mut State, primary: usize, backup: usize) -> Option<()> {
+        let [theirs, its] = [primary, backup].map(|member| (state.disks[member].term, state.disks[member].log));
+        (state.is_open(backup) && theirs == its).then_some(())?;
+        if self.holds(Rule::SyncBeforeAcknowledging) {
+            state.sync(backup);
+        }
+        let Role::Primary(Acknowledgements { from, outranked }) = state.roles[primary] else { return None };
+        let dropped = if self.holds(Rule::NameDisks) { outranked } else { 0 };
+        state.roles[primary] = Role::Primary(Acknowledgements { from: from & !dropped | 1 << backup, outranked: 0 });
+        Some(())
+    }
+
+    fn count(&self, state: &mut State, member: usize) -> Option<()> {
+        let disk = &mut state.disks[member];
+        match std::mem::replace(&mut state.roles[member], Role::Primary(Acknowledgements::default())) {
+            Role::Primary(Acknowledgements { from, .. }) => {
+                let counts_itself = state.synced[member] == disk.log || !self.holds(Rule::SyncBeforeCountingItself);
+                (counts_itself || from.count_ones() == 2).then_some(())?;
+                state.acknowledged |= 1 << disk.term;
+            }
+            _ => {
+                disk.log |= 1 << disk.term;
+                state.two_primaries |= state.terms_with_primary & 1 << disk.term != 0;
+                state.terms_with_primary |= 1 << disk.term;
+            }
+        }
+        Some(())
+    }
 }
 
 impl State {
@@ -185,7 +243,16 @@ impl State {
         !self.is_open(member) || (self.disks[member].floor > 0 && !self.disks[member].learner)
     }
 
+    fn sync(&mut self, member: usize) {
+        self.synced[member] = self.disks[member].log;
+    }
+
+    fn put_in(&mut self, member: usize, disk: Disk) {
+        (self.disks[member], self.synced[member]) = (disk, disk.log);
+    }
+
     fn restart(&mut self, member: usize, role: Role) {
+        self.disks[member].log = self.synced[member];
         (self.reports[member], self.heard[member]) = Default::default();
         self.roles[member] = if self.is_open(member) { role } else { Role::AtGate };
     }
@@ -199,9 +266,10 @@ impl State {
 
     fn go_beyond(&mut self, beyond: Beyond) -> Option<()> {
         (self.knows_latest(2) && (beyond == Beyond::TwoOldDisks || self.knows_latest(1))).then_some(())?;
-        self.disks[0] = self.copy.take().filter(|&(of, _)| of == 0)?.1;
+        let (_, copy) = self.copy.take().filter(|&(of, _)| of == 0)?;
+        self.put_in(0, copy);
         if beyond == Beyond::TwoOldDisks {
-            self.disks[1] = Disk::default();
+            self.put_in(1, Disk::default());
             (0..2).for_each(|member| self.restart(member, Role::AtGate));
         } else {
             self.restart(0, Role::Backup);
@@ -226,6 +294,7 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         vec![State {
             disks: Default::default(),
+            synced: Default::default(),
             roles: [Role::Backup; MEMBERS],
             reports: Default::default(),
             heard: Default::default(),
@@ -255,12 +324,15 @@ impl Model for Group {
                 });
                 if matches!(state.roles[member], Role::Primary(_)) {
                     actions.push(Action::Heartbeat { primary: member, backup: other });
+                    actions.push(Action::Acknowledge { primary: member, backup: other });
                 }
             }
-            if matches!(state.roles[member], Role::Candidate(true) | Role::Primary(true)) {
+            if matches!(state.roles[member], Role::Candidate(true) | Role::Primary(Acknowledgements { from: 1.., .. }))
+            {
                 actions.push(Action::Count(member));
             }
             let disk = state.disks[member];
+            actions.extend((state.synced[member] != disk.log).then_some(Action::Sync(member)));
             let bar = disk.floor.max(self.heard(state, member, Rule::StandByKnownCommit));
             if state.is_open(member) && bar == 0 && disk.term < self.term_max {
                 actions.push(Action::Campaign(member));
@@ -292,6 +364,7 @@ impl Model for Group {
         let mut state = state.clone();
         match action {
             Action::Campaign(member) => {
+                state.sync(member);
                 state.disks[member].term += 1;
                 (state.disks[member].voted, state.roles[member]) = (true, Role::Candidate(false));
             }
@@ -302,26 +375,19 @@ impl Model for Group {
                 let disk = &mut state.disks[voter];
                 if admitted && !disk.voted && !disk.learner && end(log) >= end(disk.log).max(disk.floor).max(heard) {
                     disk.voted = true;
+                    state.sync(voter);
                     state.roles[candidate] = Role::Candidate(true);
                 }
             }
-            Action::Count(member) => {
-                let disk = &mut state.disks[member];
-                if std::mem::replace(&mut state.roles[member], Role::Primary(false)) == Role::Candidate(true) {
-                    disk.log |= 1 << disk.term;
-                    state.two_primaries |= state.terms_with_primary & 1 << disk.term != 0;
-                    state.terms_with_primary |= 1 << disk.term;
-                } else {
-                    state.acknowledged |= 1 << disk.term;
-                }
-            }
+            Action::Count(member) => self.count(&mut state, member)?,
             Action::Append { primary, backup } => {
                 let Disk { term, log, .. } = state.disks[primary];
                 state.admits(backup, term).then_some(())?;
                 state.rolled_back |= state.disks[backup].log & !log != 0;
                 (state.disks[backup].log, state.roles[backup]) = (log, Role::Backup);
-                state.roles[primary] = Role::Primary(true);
             }
+            Action::Acknowledge { primary, backup } => self.acknowledge(&mut state, primary, backup)?,
+            Action::Sync(member) => state.sync(member),
             Action::Heartbeat { primary, backup } => {
                 let term = state.disks[primary].term;
                 (state.acknowledged & 1 << term != 0 && state.admits(backup, term)).then_some(())?;
@@ -329,13 +395,15 @@ impl Model for Group {
             }
             Action::GoBeyond(beyond) => state.go_beyond(beyond)?,
             Action::Probe { asker, peer } => self.probe(&mut state, asker, peer)?,
-            Action::CopyDisk(member) => state.copy = Some((member, state.disks[member])),
+            Action::CopyDisk(member) => {
+                state.copy = Some((member, Disk { log: state.synced[member], ..state.disks[member] }))
+            }
             Action::Restart(member) => state.restart(member, Role::Backup),
             Action::Reboot(member) => state.restart(member, self.unproven()),
             Action::RebootAll => (0..MEMBERS).for_each(|member| state.restart(member, self.unproven())),
             Action::LoseDisk { member, to_copy, noticed } => {
                 let copy = state.copy.take().filter(|&(of, _)| of == member);
-                state.disks[member] = if to_copy { copy?.1 } else { Disk::default() };
+                state.put_in(member, if to_copy { copy?.1 } else { Disk::default() });
                 state.disks[member].learner |= noticed;
                 state.restart(member, self.unproven());
                 state.recovering = Some(member);
@@ -344,7 +412,10 @@ impl Model for Group {
         }
         state.restarts += u8::from(matches!(action, Action::Restart(_) | Action::Reboot(_) | Action::RebootAll));
         for member in 0..MEMBERS {
-            if state.is_open(member) && state.disks[member].floor <= end(state.disks[member].log) {
+            if !self.syncs_late {
+                state.sync(member);
+            }
+            if state.is_open(member) && state.disks[member].floor <= end(state.synced[member]) {
                 (state.disks[member].floor, state.disks[member].learner) = (0, false);
             }
             if state.heard[member] <= end(state.disks[member].log) {
@@ -367,13 +438,18 @@ impl Model for Group {
                 primaries.all(|(disk, _)| state.acknowledged & ((1 << disk.term) - 1) & !disk.log == 0)
             }),
             Property::always("some disk holds all that was acknowledged", |_, state: &State| {
-                state.has_gone_beyond || state.disks.iter().any(|disk| state.acknowledged & !disk.log == 0)
+                state.has_gone_beyond || state.synced.iter().any(|log| state.acknowledged & !log == 0)
             }),
             Property::always("hearsay stops no election within the fault model", |model: &Self, state: &State| {
                 // A rule is shown to be needed only by a loss.
                 let is_exempt = state.has_gone_beyond || model.without.is_some();
                 let mut pairs = (0..MEMBERS).flat_map(|voter| [1, 2].map(|step| (voter, (voter + step) % MEMBERS)));
                 is_exempt || !pairs.any(|(voter, candidate)| state.is_vetoed(voter, candidate))
+            }),
+            Property::sometimes("commits before the primary has synced", |model: &Self, state: &State| {
+                let is_late = |member: usize| state.acknowledged & state.disks[member].log & !state.synced[member] != 0;
+                !model.syncs_late
+                    || (0..MEMBERS).any(|member| matches!(state.roles[member], Role::Primary(_)) && is_late(member))
             }),
             Property::sometimes("rolls back", |_, state: &State| state.rolled_back),
             Property::sometimes("takes writes again after a lost disk and a restart", |model: &Self, state: &State| {
@@ -387,26 +463,29 @@ impl Model for Group {
 
 #[test]
 fn nothing_acknowledged_is_lost() {
-    crate::report(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
+    crate::report(SMALL);
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::Gate, Rule::HearEveryPeer, Rule::AdoptTerm, Rule::NeverVoteInAdoptedTerm, Rule::Floor] {
-        crate::assert_breaks(Group {
-            term_max: 2,
-            restarts_max: 1,
-            disk_losses_max: 1,
-            beyond: None,
-            without: Some(rule),
-        });
+    for rule in [
+        Rule::Gate,
+        Rule::HearEveryPeer,
+        Rule::AdoptTerm,
+        Rule::NeverVoteInAdoptedTerm,
+        Rule::Floor,
+        Rule::NameDisks,
+        Rule::SyncBeforeAcknowledging,
+        Rule::SyncBeforeCountingItself,
+    ] {
+        crate::assert_breaks(Group { without: Some(rule), ..SMALL });
     }
 }
 
 #[test]
 fn a_laggard_that_has_heard_of_a_write_keeps_it_from_being_lost_silently() {
     let model =
-        |beyond, without| Group { term_max: 2, restarts_max: 1, disk_losses_max: 0, beyond: Some(beyond), without };
+        |beyond, without| Group { disk_losses_max: 0, syncs_late: false, beyond: Some(beyond), without, ..SMALL };
     crate::report(model(Beyond::RestoredMachine, None));
     crate::report(model(Beyond::TwoOldDisks, None));
     crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::VoteByKnownCommit)));

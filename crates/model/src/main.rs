@@ -49,11 +49,13 @@ fn main() {
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(freshness::Freshness { jump: 6, without: None });
     report(read_locks::ReadLocks { without: None });
-    report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, beyond: None, without: None });
-    report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
-    report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, beyond: None, without: None });
+    report(group::SMALL);
+    let prompt = group::Group { syncs_late: false, ..group::SMALL };
+    report(group::Group { restarts_max: 3, ..prompt });
+    report(group::Group { term_max: 3, ..prompt });
+    report(group::Group { disk_losses_max: 2, ..prompt });
     for beyond in [group::Beyond::RestoredMachine, group::Beyond::TwoOldDisks].map(Some) {
-        report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 0, beyond, without: None });
+        report(group::Group { term_max: 3, disk_losses_max: 0, beyond, ..prompt });
     }
     report(five::RIVALS);
     for model in [five::TWO_DISKS, five::Five { frail: &[0, 1], ..five::TWO_DISKS }, five::IN_TURN] {
