@@ -44,6 +44,10 @@ struct Copy {
     outstanding: BTreeMap<ChunkId, Fetch>,
     /// The throttle: nothing more is asked for until then.
     paid_until: Instant,
+    /// When it last asked for a chunk that has since come. Any that it asked for sooner has been lost.
+    answered_through: Instant,
+    /// Others may only be queued on a slow link, so they are asked for again once the donor has been silent for this long.
+    patience: Duration,
     done_bytes: u64,
     total_bytes: u64,
     began: Instant,
@@ -173,7 +177,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         match &mut source.copy {
             None => requests.push(Body::RequestCheckpoint { at_least: need, committed: [committed, needed] }),
             Some(copy) => {
-                for (chunk, fetch) in copy.outstanding.iter_mut().filter(|(_, fetch)| now - fetch.sent_at > resend) {
+                let asked_at = copy.outstanding.values().map(|fetch| fetch.sent_at).min();
+                let is_silent = asked_at.is_some_and(|at| now - at.max(source.heard_at) > copy.patience);
+                if is_silent {
+                    copy.patience = (2 * copy.patience).min(silence - resend);
+                }
+                let is_lost = |sent_at| is_silent || now - sent_at > resend && sent_at < copy.answered_through;
+                for (chunk, fetch) in copy.outstanding.iter_mut().filter(|(_, fetch)| is_lost(fetch.sent_at)) {
                     fetch.sent_at = now;
                     requests.push(Body::Fetch { chunk: *chunk, length: fetch.length, staged: fetch.staged });
                 }
@@ -221,6 +231,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 next,
                 outstanding: BTreeMap::new(),
                 paid_until: self.now,
+                answered_through: self.now,
+                patience: self.config.election_timeout.mul_f64(RESEND),
                 done_bytes: 0,
                 total_bytes,
                 began: self.now,
@@ -268,7 +280,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_chunk(&mut self, from: MemberId, chunk: ChunkId, checksum: u32, bytes: Option<Bytes>) {
         let rate = self.resync_rate();
         let Some(Source { copy: Some(copy), .. }) = self.resync.heard_from(from, self.now) else { return };
-        let Some(&Fetch { length, staged, .. }) = copy.outstanding.get(&chunk) else { return };
+        let Some(&Fetch { length, staged, sent_at }) = copy.outstanding.get(&chunk) else { return };
+        copy.answered_through = copy.answered_through.max(sent_at);
         let is_new = bytes.is_some();
         match bytes {
             None if staged == Some(checksum) => self.counters.resync_bytes_reused += u64::from(length),

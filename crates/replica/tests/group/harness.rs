@@ -13,6 +13,7 @@ use waybill_storage::{LogJob, LogStep};
 use crate::disk::{Disk, Tmpfs, entry};
 
 pub(crate) const ALL: [usize; 3] = [0, 1, 2];
+const QUEUED_BYTES_MIN: usize = 256;
 const WALL_AT_START: Duration = Duration::from_secs(1_800_000_000);
 
 pub(crate) struct Group {
@@ -53,6 +54,9 @@ pub(crate) struct Member {
     pub(crate) sync_ms: u64,
     /// Added to all that it sends or is sent.
     pub(crate) delay_ms: u64,
+    /// Large messages for it queue up, and arrive at this pace.
+    pub(crate) bytes_per_second: Option<u64>,
+    link_free_at_ms: u64,
     job: Option<(u64, LogJob)>,
     inbox: Vec<PeerMessage>,
     /// A confirmation under way: its term, and the length of the history when it began.
@@ -306,8 +310,14 @@ impl Group {
                         .map(|end| self.members[end.0 as usize - 1].delay_ms)
                         .iter()
                         .sum::<u64>();
+                let (bytes, receiver) = (encode(&message), &mut self.members[message.to.0 as usize - 1]);
+                let mut leaves_at_ms = self.now_ms;
+                if let Some(pace) = receiver.bytes_per_second.filter(|_| bytes.len() >= QUEUED_BYTES_MIN) {
+                    leaves_at_ms = leaves_at_ms.max(receiver.link_free_at_ms) + 1000 * bytes.len() as u64 / pace;
+                    receiver.link_free_at_ms = leaves_at_ms;
+                }
                 self.sent += 1;
-                self.network.insert((self.now_ms + delay, self.sent), encode(&message));
+                self.network.insert((leaves_at_ms + delay, self.sent), bytes);
             }
         }
     }

@@ -128,3 +128,23 @@ fn a_donor_that_never_has_its_checkpoint_ready_is_passed_over_for_one_that_is_sl
     group.settle();
     assert_eq!(group.status(away).counters.resyncs, 1);
 }
+
+#[test]
+fn a_copy_over_a_slow_link_does_not_fill_it_with_repeats() {
+    for chunks_in_two_seconds in [1, 4, 8] {
+        let mut group = Group::new(1, |config| {
+            tiny(config);
+            config.resync_chunk_bytes = 256;
+        });
+        let [_, away, _] = group.roles();
+        group.crash(away);
+        group.write(10_000);
+        group.start(away);
+        group.members[away].bytes_per_second = Some(170 * chunks_in_two_seconds);
+        group.run_until("it begins", |group| group.status(away).resync.is_some());
+        let chunks = group.status(away).resync.unwrap().total_bytes / 256;
+        // Half as long again as the link needs.
+        group.run(3000 * chunks / chunks_in_two_seconds);
+        assert_eq!(group.status(away).counters.resyncs, 1, "{chunks_in_two_seconds}: {:?}", group.status(away).resync);
+    }
+}
