@@ -15,6 +15,9 @@ pub(crate) struct Echoes {
     round: u64,
     /// When the round should have begun. A starved member runs in bursts, and an echo may well return within one.
     due_at: Instant,
+    heartbeat: Duration,
+    /// How many rounds this one stands for, if it is late.
+    weight: u32,
     /// This much lateness is put down to this member's own work, which would follow the lead to any other. See `processor`.
     excuse: Duration,
     excused_until: Instant,
@@ -54,6 +57,8 @@ const SLOW: u32 = 8 * LATE_WEIGHT;
 const TO_BLAME: u32 = 6 * LATE_WEIGHT;
 /// A path that has mended is trusted again within fifteen seconds.
 const SCORE_MAX: u32 = 12 * LATE_WEIGHT;
+/// A starved member holds few rounds, so each counts for the heartbeats that it missed too. But one stall must not be enough.
+const ROUNDS_AT_ONCE_MAX: u32 = 3;
 const PROMPT_SAMPLES_MIN: u32 = 2;
 /// A peer that says nothing is not slow but gone, and other rules deal with it.
 const ROUNDS_UNHEARD_MAX: u32 = 3;
@@ -65,12 +70,14 @@ const SENDING_MAX: Duration = Duration::from_secs(4);
 const DISTRUSTED_FOR: Duration = Duration::from_secs(5);
 
 impl Echoes {
-    pub(crate) fn new(peers: impl Iterator<Item = MemberId>) -> Self {
+    pub(crate) fn new(peers: impl Iterator<Item = MemberId>, heartbeat: Duration) -> Self {
         let paths = peers.map(|peer| Path { peer, ..Path::default() }).collect();
         Self {
             paths,
             round: 0,
             due_at: Instant::default(),
+            heartbeat,
+            weight: 1,
             excuse: Duration::ZERO,
             excused_until: Instant::default(),
             large_entries: LargeEntries::default(),
@@ -78,7 +85,7 @@ impl Echoes {
     }
 
     pub(crate) fn set_peers(&mut self, peers: impl Iterator<Item = MemberId>) {
-        self.paths = Self::new(peers).paths;
+        self.paths = Self::new(peers, self.heartbeat).paths;
     }
 
     pub(crate) fn note_proposal(&mut self, now: Instant, index: LogIndex, bytes: usize) {
@@ -102,11 +109,12 @@ impl Echoes {
         let is_late = self.is_late(now, LATE.max(now - self.due_at));
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
-                path.record(is_late);
+                path.record(is_late, self.weight);
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
         (self.round, self.due_at) = (self.round + 1, Instant(now.0.saturating_sub(overdue)));
+        self.weight = ROUNDS_AT_ONCE_MAX.min((overdue + self.heartbeat).div_duration_f64(self.heartbeat) as u32);
         self.round
     }
 
@@ -115,7 +123,7 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                path.record(is_late);
+                path.record(is_late, self.weight);
             }
         }
     }
@@ -195,10 +203,10 @@ impl LargeEntries {
 }
 
 impl Path {
-    fn record(&mut self, is_late: bool) {
+    fn record(&mut self, is_late: bool, weight: u32) {
         self.samples = self.samples.saturating_add(1);
         for score in [&mut self.score, &mut self.blame] {
-            *score = if is_late { (*score + LATE_WEIGHT).min(SCORE_MAX) } else { score.saturating_sub(1) };
+            *score = if is_late { (*score + weight * LATE_WEIGHT).min(SCORE_MAX) } else { score.saturating_sub(1) };
         }
         self.is_slow = self.score >= SLOW || self.is_slow && self.score > 0;
     }
@@ -210,7 +218,7 @@ mod tests {
 
     #[test]
     fn echoes_behind_a_large_entry_are_excused_but_not_for_ever() {
-        let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter()), Instant::default());
+        let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter(), 3 * LATE), Instant::default());
         echoes.note_proposal(now, LogIndex(1), 15 << 20);
         let mut is_slow_after = |rounds| {
             for _ in 0..rounds {
@@ -227,7 +235,7 @@ mod tests {
     #[test]
     fn a_stream_of_large_entries_excuses_only_links_that_carry_each_in_time() {
         for (rounds_each, is_slow) in [(2, false), (8, true)] {
-            let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter()), Instant::default());
+            let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter(), 3 * LATE), Instant::default());
             echoes.note_proposal(now, LogIndex(1), 2 << 20);
             for round in 0..40 {
                 let committed = round / rounds_each;

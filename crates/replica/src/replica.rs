@@ -122,7 +122,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             disputed_until: now,
             replacing: Replacing::default(),
             size: Size::AS_FOUNDED,
-            echoes: Echoes::new(others.clone()),
+            echoes: Echoes::new(others.clone(), config.heartbeat),
             peers: others.map(|member| Peer::new(member, random.random())).collect(),
             outbox: Outbox::default(),
             syncer: Syncer::default(),

@@ -171,6 +171,24 @@ fn a_starved_primary_hands_over_and_a_busy_one_does_not() {
 }
 
 #[test]
+fn a_starved_primary_with_long_turns_hands_over_after_a_few_but_not_after_two() {
+    for (turns, hands_over) in [(2, false), (6, true)] {
+        let mut group = busy_group(4);
+        let [old, ..] = group.roles();
+        group.write_every_ms = None;
+        group.run(100);
+        for _ in 0..turns {
+            group.members[old].paused = true;
+            group.run(600);
+            group.members[old].paused = false;
+            group.run(5);
+        }
+        group.run(3000);
+        assert_eq!(group.status(old).counters.handovers > 0, hands_over, "after {turns} turns");
+    }
+}
+
+#[test]
 fn only_a_primary_that_most_routers_miss_gives_way() {
     for (direct, relayed, gives_way) in [(2, 1, false), (1, 1, false), (1, 2, true), (0, 1, true)] {
         let mut group = busy_group(5);
