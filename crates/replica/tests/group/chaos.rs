@@ -1,6 +1,7 @@
 //! Faults drawn from a seed. `SEEDS=first..end` runs other seeds.
 
 use std::any::Any;
+use std::ops::Range;
 
 use rand::Rng;
 use waybill_protocol::{MemberId, Rule};
@@ -15,10 +16,14 @@ fn no_committed_write_is_lost_and_the_group_recovers() {
     for_each_seed(run);
 }
 
-pub(crate) fn for_each_seed(run: fn(u64)) {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+pub(crate) fn seeds_or(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return usual };
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+pub(crate) fn for_each_seed(run: fn(u64)) {
+    for seed in seeds_or(0..40) {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");
     }
 }

@@ -18,3 +18,4 @@ mod returning;
 mod room;
 mod rot;
 mod unwell;
+mod walk;
