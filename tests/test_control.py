@@ -21,6 +21,8 @@ from test_restarting import primaries
 from test_tls import fetch, waybill
 from test_watching import value
 
+from drills import launcher
+
 pytestmark = pytest.mark.waybill_only
 
 PASSWORD = "admin-s3cret"
@@ -131,6 +133,22 @@ def test_no_error_reaches_the_main_job_while_primaries_are_moved(cluster, db):
     for machine in ("db-a", "db-b"):
         control(cluster.uri, "empty", machine, "--undo")
     eventually(lambda: len(machines()) > 1, "the primaries are spread again")
+
+
+def test_a_router_that_has_yet_to_reach_a_primary_waits_to_step_it_down():
+    with Cluster.running(groups=1, settings={"election_timeout_ms": 10_000}) as cluster, ThreadPoolExecutor(1) as pool:
+        old = cluster.primary("g0")
+        with launcher.paused([cluster.process(old)["pid"]]):
+            cluster.restart(cluster.processes(kind="router")[0]["name"])
+            router = cluster.router(0)
+            stepping = pool.submit(router.admin.command, "stepDownPrimary", "g0")
+            time.sleep(0.3)
+        with router:
+            stepping.result()
+        assert cluster.primary("g0") != old
+        # A gentle stop would wait out the long timeout.
+        cluster.expects_dead = {process["name"] for process in cluster.processes()}
+        cluster.kill(*cluster.expects_dead)
 
 
 def test_the_authority_is_changed_without_a_restart(tmp_path):

@@ -15,11 +15,13 @@ use crate::error::{Cause, Result};
 
 /// Time for a primary's longest drain, twice over.
 const STEP_DOWN_PATIENCE: Duration = Duration::from_secs(12);
+/// Time to reach a group that the router has only just heard of.
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Admin {
     /// Gives the successor's address. It needs no catalog.
     pub async fn step_down(&self, name: &str, limit: Option<Duration>) -> Result<String> {
-        let group = self.survey_of(name, limit).await?;
+        let group = self.survey_for_step_down(name, limit).await?;
         let refusal = |why: &str| Cause::new(Code::IllegalOperation, format!("{name} has {why}, so nothing was done"));
         let (old, mut term) = primary_of(&group).ok_or_else(|| refusal("no primary"))?;
         if !group.members.iter().any(MemberSurvey::could_take_over) {
@@ -84,6 +86,21 @@ impl Admin {
             directives.emptied_machines.extend(is_emptied.then(|| machine.to_owned()));
         })
         .await
+    }
+
+    /// A survey passes over members that have no link yet, and that is no ground for a refusal.
+    async fn survey_for_step_down(&self, name: &str, limit: Option<Duration>) -> Result<GroupSurvey, Cause> {
+        let mut group = self.survey_of(name, limit).await?;
+        let give_up_at = self.now().instant + limit.map_or(DIAL_PATIENCE, |limit| limit.min(DIAL_PATIENCE));
+        let may_be_wrong = |group: &GroupSurvey| {
+            let is_able = primary_of(group).is_some() && group.members.iter().any(MemberSurvey::could_take_over);
+            !is_able && group.members.iter().any(|member| member.report.is_none())
+        };
+        while may_be_wrong(&group) && self.now().instant < give_up_at {
+            self.sleep(SURVEY_GAP).await;
+            group = self.survey_of(name, limit).await?;
+        }
+        Ok(group)
     }
 
     async fn survey_of(&self, name: &str, limit: Option<Duration>) -> Result<GroupSurvey, Cause> {
