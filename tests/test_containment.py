@@ -240,6 +240,17 @@ def test_a_request_that_its_primary_got_over_is_carried_through_a_later_election
     assert update.result().modified_count == things.find_one()["n"] == 1
 
 
+@pytest.mark.parametrize("lone", [{"election_timeout_ms": 2500, "worker_threads": 0}], indirect=True)
+def test_so_is_one_that_its_primary_was_getting_on_with_when_it_was_killed(lone):
+    things, primary_pid = lone.db.things, lone.process(lone.primary("g0"))["pid"]
+    things.insert_one({"_id": 1, "fault": "toil", "n": 0})
+    with ThreadPoolExecutor(1) as pool:
+        update = pool.submit(things.update_one, {"_id": 1, "$expr": FAULT}, {"$inc": {"n": 1}})
+        logged(lone, "this work")
+        launcher.send([primary_pid], signal.SIGKILL)
+    assert update.result().modified_count == things.find_one()["n"] == 1
+
+
 def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_through(lone):
     things = lone.db.things
     things.insert_many({"_id": n, "tags": list(range(200))} for n in range(2000))

@@ -44,6 +44,10 @@ impl Pulse {
         self.0.lock().retain(|(message, _)| is_kept(message));
     }
 
+    pub(super) fn is_leading(&self) -> bool {
+        self.0.lock().iter().any(|(message, _)| message.is_heartbeat())
+    }
+
     pub(super) fn is_heartbeat_overdue(&self) -> bool {
         let sent = self.0.lock().iter().filter(|(message, _)| message.is_heartbeat()).map(|(_, at)| *at).max();
         sent.is_some_and(|at| at.elapsed() >= HEARTBEAT_OVERDUE)

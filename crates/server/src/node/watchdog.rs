@@ -5,8 +5,8 @@
 //! told which. A process that is killed for memory can say nothing then, so it must have spoken before.
 //!
 //! The measure is that thread's processor time. A request that merely happened to be running when the process was
-//! paused, starved, or left waiting for its disk uses none, and is not suspected. One that the node has got over
-//! is acquitted.
+//! paused, starved, or left waiting for its disk uses none, and is not suspected. A lawful request may take long too, so routers
+//! hear of a primary's slow work only once the primary falls silent. One that the node has got over is acquitted.
 //!
 //! Whatever holds the thread up, routers are told that the process is running, so that they do not hasten an election.
 //! While it is getting on, the other members are sent its `pulse`.
@@ -41,6 +41,8 @@ const BUSY_PERIODS: u32 = 4;
 const STALLED_PERIODS: u32 = 10;
 /// In election timeouts, beyond the heartbeat or two before a long turn is noticed. After more, an election may be under way.
 const HARMLESS_SILENCE: f64 = 0.6;
+/// Likewise. It leaves time to name the suspects before that.
+const WORRYING_SILENCE: f64 = 0.2;
 
 static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
 
@@ -54,9 +56,22 @@ struct Watchdog {
     election_timeout: Duration,
     long_turn: Option<LongTurn>,
     /// Those that may yet be acquitted.
-    suspects: Vec<Requester>,
+    suspects: Vec<Suspect>,
     /// Another thread logs for this one, which must not wait for the disk.
     logger: mpsc::Sender<LogLine>,
+}
+
+struct Suspect {
+    requester: Requester,
+    /// Routers have been told.
+    is_named: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Complaint {
+    Slow,
+    Swelling,
+    Crashing,
 }
 
 type LogLine = Box<dyn FnOnce() + Send>;
@@ -68,7 +83,8 @@ struct Watched {
     odometer: Odometer,
     /// The job that was running at the last look.
     seen: Option<Sighting>,
-    reported: Option<u64>,
+    /// The last job to be, by its serial.
+    reported: Option<(u64, Complaint)>,
 }
 
 #[derive(Clone, Copy)]
@@ -142,11 +158,15 @@ impl Watchdog {
         let (crashing, mut threads) = (last_words::awaited_by(), WATCHED.lock());
         let was_clear = threads.iter().all(Watched::is_clear);
         for watched in threads.iter_mut() {
-            if let Some(job) = watched.follow_job().filter(|job| watched.reported != Some(job.serial))
+            if let Some(job) = watched.follow_job()
                 && let Some(complaint) = watched.complaint(crashing == Some(watched.id))
+                && watched.reported < Some((job.serial, complaint))
             {
-                watched.reported = Some(job.serial);
-                self.report(job, complaint);
+                job.requester.into_iter().for_each(|requester| self.suspect(requester, complaint));
+                if watched.is_clear() {
+                    self.log(complaint.about(job.clone()));
+                }
+                watched.reported = Some((job.serial, complaint));
             }
         }
         let periods = PERIODS_SINCE_TURN.fetch_add(1, Relaxed) + 1;
@@ -164,6 +184,7 @@ impl Watchdog {
             self.acquit();
         }
         if crashing.is_some() {
+            self.name_suspects();
             if self.lock_links().map(|mut links| links.flush_blindly()) == [true; 2] {
                 last_words::note_spoken();
             }
@@ -184,14 +205,18 @@ impl Watchdog {
         if turn.poll_repeat(now, processor_time, is_running_away) {
             self.pulse.repeat(&mut lock(&self.links[0]));
         }
-        if turn.silence(now) > self.election_timeout.mul_f64(HARMLESS_SILENCE) {
+        let silence = turn.silence(now).div_duration_f64(self.election_timeout);
+        if silence > WORRYING_SILENCE {
+            self.name_suspects();
+        }
+        if silence > HARMLESS_SILENCE {
             self.suspects.clear();
         }
     }
 
     /// Once the node's thread has turned after their work ended.
     fn acquit(&mut self) {
-        for Requester { id, term } in std::mem::take(&mut self.suspects) {
+        for Suspect { requester: Requester { id, term }, .. } in std::mem::take(&mut self.suspects) {
             if VersionGate::ACQUITTALS.is_open_at(lock(&self.links[0]).required_format()) {
                 self.tell_routers(NodeMessage::Acquitted { id, term });
                 self.log(Box::new(|| tracing::info!("the request that was suspected has done no harm")));
@@ -203,13 +228,20 @@ impl Watchdog {
         if last_words::awaited_by().is_some() { line() } else { _ = self.logger.send(line) }
     }
 
-    fn report(&mut self, job: Job, complaint: &'static str) {
-        if let Some(Requester { id, term }) = job.requester {
+    fn suspect(&mut self, requester @ Requester { id, term }: Requester, complaint: Complaint) {
+        // A read holds up no backup's thread, so no silence would follow.
+        let is_named = complaint > Complaint::Slow || !self.pulse.is_leading();
+        if is_named {
             self.tell_routers(NodeMessage::Suspect { id, term });
-            self.suspects.retain(|suspect| suspect.id != id);
-            self.suspects.extend(job.requester);
         }
-        self.log(Box::new(move || tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}")));
+        self.suspects.retain(|suspect| suspect.requester.id != id);
+        self.suspects.push(Suspect { requester, is_named });
+    }
+
+    fn name_suspects(&mut self) {
+        let unnamed = self.suspects.iter().filter(|suspect| !suspect.is_named).map(|suspect| suspect.requester);
+        unnamed.for_each(|Requester { id, term }| self.tell_routers(NodeMessage::Suspect { id, term }));
+        self.suspects.iter_mut().for_each(|suspect| suspect.is_named = true);
     }
 
     fn tell_routers(&self, message: NodeMessage) {
@@ -223,6 +255,17 @@ impl Watchdog {
     /// Both at once, so that no link is missed as it moves.
     fn lock_links(&self) -> [MutexGuard<'_, Links>; 2] {
         self.links.each_ref().map(|links| lock(links))
+    }
+}
+
+impl Complaint {
+    fn about(self, job: Job) -> LogLine {
+        let complaint = match self {
+            Self::Slow => "this work is holding up the primary",
+            Self::Swelling => "this work is filling the primary's memory",
+            Self::Crashing => "the node is crashing in the middle of this work",
+        };
+        Box::new(move || tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}"))
     }
 }
 
@@ -244,7 +287,7 @@ impl Watched {
 
     /// Whether, at the last look, it was not in a job that has been reported.
     fn is_clear(&self) -> bool {
-        self.seen.is_none_or(|seen| self.reported != Some(seen.serial))
+        self.seen.zip(self.reported).is_none_or(|(seen, (serial, _))| seen.serial != serial)
     }
 
     fn usage(&self) -> Option<Usage> {
@@ -277,15 +320,14 @@ impl Watched {
         Some(job)
     }
 
-    fn complaint(&self, is_crashing: bool) -> Option<&'static str> {
+    fn complaint(&self, is_crashing: bool) -> Option<Complaint> {
         if is_crashing {
-            return Some("the node is crashing in the middle of this work");
+            return Some(Complaint::Crashing);
         }
         let Sighting { first, last: now, .. } = self.seen?;
         if now.resident_bytes >= first.resident_bytes + GROWTH_BYTES_MAX {
-            return Some("this work is filling the primary's memory");
+            return Some(Complaint::Swelling);
         }
-        (now.processor_time >= first.processor_time + PROCESSOR_TIME_MAX)
-            .then_some("this work is holding up the primary")
+        (now.processor_time >= first.processor_time + PROCESSOR_TIME_MAX).then_some(Complaint::Slow)
     }
 }
