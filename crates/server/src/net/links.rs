@@ -11,21 +11,18 @@ use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use waybill_protocol::{
-    GroupId, LARGE_MESSAGE_BYTES, LinkId, MemberId, Membership, NEWEST_FORMAT, OLDEST_FORMAT, encoded_size,
-};
+use waybill_protocol::{GroupId, LARGE_MESSAGE_BYTES, LinkId, MemberId, Membership, NEWEST_FORMAT, OLDEST_FORMAT};
 
-use super::dial::{self, Destination};
-use super::frame::Frame;
+use super::call::Call;
 use super::greeting::{Answer, Formats, Greeting, Party};
+use super::message::{LinkEvent, Outgoing, Payload};
 use super::queue::{Kind, Queue};
-use super::{Certificates, Complaints, Source, Stream, frame};
+use super::{Certificates, Complaints, Source, Stream, dial, frame};
 use crate::metrics::LinkMetrics;
 
 const ROOM_BYTES: usize = 8 << 20;
@@ -43,8 +40,6 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
 /// Long enough for a busy caller; it only keeps unauthenticated clients from holding sockets for ever.
 const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
 const NEWCOMERS_MAX: usize = 1024;
-const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(10);
-const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(160);
 
 pub(crate) struct Links {
     cluster: String,
@@ -70,52 +65,6 @@ pub(crate) struct Links {
     due: Option<Instant>,
 }
 
-pub(crate) enum LinkEvent<'a> {
-    Up,
-    Message(Payload<'a>),
-    Down,
-}
-
-pub(crate) enum Payload<'a> {
-    Borrowed(&'a [u8]),
-    /// It came in pieces. Whoever shares the links with another thread should let go of them before decoding it.
-    Assembled(Bytes),
-}
-
-impl std::ops::Deref for Payload<'_> {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Borrowed(bytes) => bytes,
-            Self::Assembled(bytes) => bytes,
-        }
-    }
-}
-
-pub(crate) enum Outgoing<M> {
-    Plain(M),
-    Framed(Frame),
-}
-
-impl<M: Serialize> Outgoing<M> {
-    /// Encodes a large message now, so that the links need not be held meanwhile. `shared` is as for `Frame::of`.
-    pub(crate) fn prepare(message: M, shared: impl FnOnce(&M) -> Vec<&Bytes>) -> Self {
-        if encoded_size(&message) <= frame::PIECE_BYTES {
-            Self::Plain(message)
-        } else {
-            Self::Framed(Frame::of(&message, &shared(&message)))
-        }
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        match self {
-            Self::Plain(message) => encoded_size(message),
-            Self::Framed(frame) => frame.bytes(),
-        }
-    }
-}
-
 struct Link {
     stream: Stream,
     queue: Queue,
@@ -135,16 +84,6 @@ enum Stage {
     Accepted,
     Dialled(Party),
     Up(Party),
-}
-
-/// A standing wish for a link to one node.
-struct Call {
-    destination: Destination,
-    link: Option<LinkId>,
-    dial_at: Instant,
-    pause: Duration,
-    /// The last failure logged, so that a dead node costs one line.
-    complaint: String,
 }
 
 impl Links {
@@ -221,9 +160,7 @@ impl Links {
         if self.calls.get(&callee).is_some_and(|call| call.destination.name() == address) {
             return;
         }
-        let destination = Destination::new(address, now);
-        let call = Call { destination, link: None, dial_at: now, pause: REDIAL_PAUSE_MIN, complaint: String::new() };
-        if let Some(Call { link: Some(id), .. }) = self.calls.insert(callee, call) {
+        if let Some(Call { link: Some(id), .. }) = self.calls.insert(callee, Call::new(now, address)) {
             self.fail(id, io::Error::other("it has a new address"));
         }
         self.wake_at(now);
@@ -565,34 +502,6 @@ impl Link {
             }
             Kind::Relayed => self.unsent_bytes() > RELAYED_BYTES_MAX,
         }
-    }
-}
-
-impl Call {
-    fn succeed(&mut self, callee: Party) {
-        self.pause = REDIAL_PAUSE_MIN;
-        if !std::mem::take(&mut self.complaint).is_empty() {
-            tracing::info!(address = self.destination.name(), "reached {callee}");
-        }
-    }
-
-    fn fail(&mut self, now: Instant, callee: Party, error: &io::Error) {
-        self.link = None;
-        self.back_off(now);
-        let complaint = error.to_string();
-        if complaint != self.complaint {
-            tracing::warn!(address = self.destination.name(), %error, "cannot reach {callee}; still trying");
-            self.complaint = complaint;
-        }
-        if error.kind() == ErrorKind::InvalidData {
-            // Only an operator can mend a refusal, and the other side logs each one.
-            self.dial_at = now + CONNECT_TIME_MAX;
-        }
-    }
-
-    fn back_off(&mut self, now: Instant) {
-        self.dial_at = now + self.pause;
-        self.pause = (self.pause * 2).min(REDIAL_PAUSE_MAX);
     }
 }
 

@@ -1,11 +1,13 @@
 //! Sockets, for threads that each run one event loop.
 
+mod call;
 mod complaints;
 mod dial;
 mod frame;
 mod greeting;
 mod links;
 mod listener;
+mod message;
 mod queue;
 mod stream;
 #[cfg(test)]
@@ -23,8 +25,9 @@ use waybill_protocol::{LinkId, NodeMessage};
 pub(crate) use complaints::Complaints;
 pub(crate) use frame::{decode, invalid};
 pub(crate) use greeting::Party;
-pub(crate) use links::{LinkEvent, Links, Outgoing, Payload};
+pub(crate) use links::Links;
 pub(crate) use listener::{Listener, bind};
+pub(crate) use message::{LinkEvent, Outgoing, Payload};
 pub(crate) use queue::Kind;
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
 pub(crate) use tls::{Certificates, MEMBER_NAME};

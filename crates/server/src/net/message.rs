@@ -1,0 +1,53 @@
+//! Messages as links take them from their thread, and hand them to it.
+
+use bytes::Bytes;
+use serde::Serialize;
+use waybill_protocol::encoded_size;
+
+use super::frame::{self, Frame};
+
+pub(crate) enum LinkEvent<'a> {
+    Up,
+    Message(Payload<'a>),
+    Down,
+}
+
+pub(crate) enum Payload<'a> {
+    Borrowed(&'a [u8]),
+    /// It came in pieces. Whoever shares the links with another thread should let go of them before decoding it.
+    Assembled(Bytes),
+}
+
+impl std::ops::Deref for Payload<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(bytes) => bytes,
+            Self::Assembled(bytes) => bytes,
+        }
+    }
+}
+
+pub(crate) enum Outgoing<M> {
+    Plain(M),
+    Framed(Frame),
+}
+
+impl<M: Serialize> Outgoing<M> {
+    /// Encodes a large message now, so that the links need not be held meanwhile. `shared` is as for `Frame::of`.
+    pub(crate) fn prepare(message: M, shared: impl FnOnce(&M) -> Vec<&Bytes>) -> Self {
+        if encoded_size(&message) <= frame::PIECE_BYTES {
+            Self::Plain(message)
+        } else {
+            Self::Framed(Frame::of(&message, &shared(&message)))
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Plain(message) => encoded_size(message),
+            Self::Framed(frame) => frame.bytes(),
+        }
+    }
+}
