@@ -5,13 +5,15 @@
 //! commit until every listed group has pre-committed it, which `in_doubt_after_loss` relies on, and so knows its time, which a `freshness_probe` relies on.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
     AbortReason, Ask, Attempt, CommitRequest, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply,
-    Request, Rule, Timestamp, TransactionId, Vote, request,
+    Request, RouterMessage, Rule, Stall, Timestamp, TransactionId, Vote, request,
 };
 
 use super::abort::Abort;
@@ -19,7 +21,12 @@ use super::hold::HoldPoint;
 use super::status::lost_outcome;
 use super::{Chore, Coordinator};
 use crate::error::{Cause, is_outage};
-use crate::runtime::Calls;
+use crate::runtime::{Answer, Calls};
+
+/// A primary believes one for twice as long.
+const SILENCE_REPORT_GAP: Duration = Duration::from_millis(50);
+/// After a second, it needs no telling.
+const SILENCE_REPORTS_MAX: u32 = 20;
 
 pub(crate) struct Tally {
     pub(crate) decision: Decision,
@@ -143,7 +150,7 @@ impl Coordinator {
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
         let (mut superseded, mut is_precommitted, mut missing) = (false, false, None);
-        while let Some((group, answer)) = votes.next_answer().await {
+        while let Some((group, answer)) = self.next_vote(attempt, &mut votes, &prepared).await {
             let preparing =
                 matches!(answer.request, Request::Commit(CommitRequest::Prepare(_) | CommitRequest::PrepareAs(_)));
             is_precommitted |= matches!(answer.request, Request::Commit(CommitRequest::Precommit(_)));
@@ -183,6 +190,25 @@ impl Coordinator {
         }
         let decision = if superseded { Decision::Superseded } else { Decision::Commit(time) };
         Ok(Tally { decision, refusal: None, is_prepared: !prepared.is_empty() })
+    }
+
+    /// While a voter is silent, tells those that have `prepared`, so that whoever waits for their locks holds up nobody else.
+    async fn next_vote(
+        &self,
+        attempt: Attempt,
+        votes: &mut Calls<'_, VoteRequest>,
+        prepared: &[(GroupId, Timestamp)],
+    ) -> Option<(GroupId, Answer<Vote>)> {
+        for _ in 0..if prepared.is_empty() { 0 } else { SILENCE_REPORTS_MAX } {
+            if let Some(vote) = self.until(self.now().instant + SILENCE_REPORT_GAP, pin!(votes.next_answer())).await {
+                return vote;
+            }
+            if votes.groups().any(|group| self.is_silent(group)) {
+                let stranded = || RouterMessage::Stalled { attempt, stall: Stall::Stranded };
+                prepared.iter().for_each(|&(group, _)| self.tell(group, stranded()));
+            }
+        }
+        votes.next_answer().await
     }
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.

@@ -144,6 +144,11 @@ impl<'w, Q: Ask> Calls<'w, Q> {
         result
     }
 
+    /// Those whose answers have not been taken.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.0.iter().map(|(group, _)| *group)
+    }
+
     pub(crate) fn push(&mut self, group: GroupId, call: Call<'w, Q>) {
         self.0.push((group, call));
     }

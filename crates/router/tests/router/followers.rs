@@ -178,3 +178,35 @@ fn nothing_follows_a_write_that_takes_the_document_away() {
         assert!(!cluster.counts().contains(&7));
     }
 }
+
+#[test]
+fn a_follower_soon_frees_its_other_documents_in_an_election_though_commits_were_slow() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lags.insert(G1, Duration::from_millis(150));
+    let slow_commit = |session: i32| {
+        cluster.pass(10);
+        cluster.start(0, async move |it| {
+            let inserts = [0, 1].map(|site| insert(rawdoc! { "_id": 2 * session + site, "site": site }));
+            it.in_transaction(id(session as u32)).write_all(inserts.into(), true).await?;
+            it.worker.commit_transaction(id(session as u32), None, None).await
+        })
+    };
+    Vec::from_iter((10..90).map(slow_commit)).into_iter().for_each(|commit| cluster.finish(commit).unwrap());
+    cluster.lags.clear();
+
+    let set =
+        |site: i32| update(rawdoc! { "_id": site, "site": site }, rawdoc! { "$set": { "count": 10 } }, false, false);
+    cluster.write_in(0, id(1), vec![set(0), add(2, 1)]).unwrap();
+    cluster.write_in(1, id(2), vec![set(1)]).unwrap();
+    cluster.lose_primary(G2);
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(5);
+    cluster.write_in(1, id(2), vec![add(0, 1)]).unwrap();
+    cluster.start(1, async |it| it.worker.commit_transaction(id(2), None, None).await);
+    cluster.pass(5);
+    let other = cluster.start(2, async move |it| it.write(set(1)).await);
+    cluster.pass(50);
+    assert!(!other.is_done());
+    cluster.pass(200);
+    assert!(other.is_done());
+}

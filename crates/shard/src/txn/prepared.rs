@@ -44,6 +44,8 @@ pub(crate) struct PreparedTransaction {
     pub(crate) committed_at: Option<Timestamp>,
     /// When this primary prepared or inherited it.
     pub(crate) held_since: Instant,
+    /// When its router last said that another of its groups was silent.
+    pub(super) stranded_at: Option<Instant>,
     /// When it is next reported as in doubt.
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
@@ -96,6 +98,7 @@ impl PreparedTransaction {
             prepared_at,
             committed_at: None,
             held_since,
+            stranded_at: None,
             doubt_at,
             doubted: false,
             rows: 0,
@@ -201,6 +204,10 @@ impl PreparedTransactions {
 
     pub(crate) fn get(&self, attempt: Attempt) -> Option<&PreparedTransaction> {
         self.by_attempt.get(&attempt)
+    }
+
+    pub(super) fn note_stranded(&mut self, attempt: Attempt, now: Instant) {
+        self.by_attempt.get_mut(&attempt).into_iter().for_each(|prepared| prepared.stranded_at = Some(now));
     }
 
     pub(crate) fn attempt_of(&self, id: TransactionId) -> Option<Attempt> {

@@ -4,6 +4,7 @@ use waybill_protocol::{Attempt, Stall, Timestamp};
 
 use crate::base::wait::{LockKey, Ticket};
 use crate::env::Env;
+use crate::txn::patience::SUSPECT_OUTAGE;
 use crate::txn::prepared::PreparedTransaction;
 use crate::txn::{Transactions, Waiters};
 
@@ -17,6 +18,9 @@ impl Transactions {
         stall: Stall,
     ) {
         self.open.get_mut(attempt).into_iter().for_each(|open| open.stall_elsewhere = stall);
+        if stall == Stall::Stranded {
+            self.prepared.note_stranded(attempt, env.now().instant);
+        }
         self.note_stall(env, waiters, attempt, stall);
     }
 
@@ -33,8 +37,12 @@ impl Transactions {
 
     /// Whether a transaction has held this lock prepared for so long that one of its groups is probably electing.
     pub(crate) fn is_stuck(&self, env: &Env, key: &LockKey) -> bool {
-        self.first_prepared_holder(key)
-            .is_some_and(|prepared| env.now().instant - prepared.held_since >= self.patience.longest(env.now().instant))
+        let now = env.now().instant;
+        self.first_prepared_holder(key).is_some_and(|prepared| {
+            // Patience is for groups that are slow, and not for one that is silent.
+            let is_stranded = prepared.stranded_at.is_some_and(|said_at| now - said_at < SUSPECT_OUTAGE);
+            now - prepared.held_since >= if is_stranded { SUSPECT_OUTAGE } else { self.patience.longest(now) }
+        })
     }
 
     pub(super) fn first_prepared_holder(&self, key: &LockKey) -> Option<&PreparedTransaction> {
