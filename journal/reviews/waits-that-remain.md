@@ -133,8 +133,7 @@ The first, a successor's need of the catalog, need not last for good: a pass tha
 [`long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog`](../../crates/router/tests/router/losses.rs) shows it, and is expected to fail.
 
 A data group that was vouched for may have forgotten that it dropped a view's token, so it [never again speaks for a view](../bugs/catalog/bug-view_waits_for_the_catalog_and_its_sponsor.md#independent-check). A read there needs the catalog or another sponsor.
-That need not last for good either, if the catalog noted which tokens were drawn since. It is open too, and
-[`a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later`](../../crates/router/tests/router/copies.rs) is expected to fail.
+That need not last for good either, if the catalog noted which tokens were drawn since. It has since been [fixed](../bug-vouched_group_never_speaks_for_a_view.md).
 
 ## A restored cluster
 

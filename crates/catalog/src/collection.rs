@@ -6,7 +6,7 @@
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field, trusted};
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Document, EntryCopy, GroupId, Index, IndexId, Install, Ownership,
+    Collection, CollectionId, CollectionRef, Document, EntryCopy, GroupId, Index, IndexId, Install, Ownership, Term,
     Timestamp, TransactionId, decode, encode,
 };
 
@@ -455,9 +455,14 @@ impl CollectionEntry {
         if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
-        if let Some(ViewHolders { groups, token }) = &self.view_holders {
+        if let Some(ViewHolders { groups, token, eras }) = &self.view_holders {
             let groups: RawArrayBuf = groups.iter().map(|group| i64::from(group.0)).collect();
-            document.append(cstr!("sponsors"), rawdoc! { "groups": groups, "token": i64::from(token.0) });
+            let mut view_holders = rawdoc! { "groups": groups, "token": i64::from(token.0) };
+            if !eras.is_empty() {
+                let eras = eras.iter().map(|(id, term)| rawdoc! { "holder": i64::from(id.0), "era": term.0 as i64 });
+                view_holders.append(cstr!("eras"), array_of(eras));
+            }
+            document.append(cstr!("sponsors"), view_holders);
         }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
@@ -498,7 +503,11 @@ impl CollectionEntry {
         };
         let view_holders = |it: &RawDocument| -> Result<_> {
             let groups = list(it, "groups", group_id)?.into_iter().collect();
-            Ok(ViewHolders { groups, token: CollectionId(number(it, "token")?) })
+            let eras = list_if_any(it, "eras", |era| {
+                let era = era.as_document()?;
+                Some((GroupId(number(era, "holder").ok()?), Term(number(era, "era").ok()?)))
+            })?;
+            Ok(ViewHolders { groups, token: CollectionId(number(it, "token")?), eras: eras.into_iter().collect() })
         };
         let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {

@@ -3,7 +3,7 @@
 //! A view has no documents and no groups. It is kept in the options of an entry that is `Dropped`, so to everything
 //! that moves, measures or serves collections, its name is simply unused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bson::raw::CStr;
 use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
@@ -11,7 +11,7 @@ use waybill_document::{
     Access, Code, Collation, Environment, Error, NO_METADATA, Pipeline, Resources, Result, UpdateContext, Variables,
     namespaces, trusted,
 };
-use waybill_protocol::{Collection, CollectionId, CollectionRef, Document, GroupId, Install, Timestamp};
+use waybill_protocol::{Collection, CollectionId, CollectionRef, Document, GroupId, Install, Term, Timestamp};
 
 use crate::fields::{list, shared};
 use crate::packing::check_new_options;
@@ -36,9 +36,16 @@ pub struct View {
 pub struct ViewHolders {
     pub groups: BTreeSet<GroupId>,
     pub token: CollectionId,
+    /// For each that had been vouched for before it was given the token: a term that it had reached by then.
+    pub eras: BTreeMap<GroupId, Term>,
 }
 
 impl ViewHolders {
+    /// Whether a group that answers in this term may have dropped the token, and forgotten that.
+    pub fn may_have_forgotten(&self, group: GroupId, term: Term) -> bool {
+        term.was_vouched_since(self.eras.get(&group).copied().unwrap_or_default())
+    }
+
     /// The token's only version.
     pub fn reference(&self) -> CollectionRef {
         CollectionRef { id: self.token, version: 1 }

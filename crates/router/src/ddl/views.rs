@@ -14,7 +14,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, View, ViewHolders, database_of};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy};
+use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy, Term, VersionGate};
 
 use super::provisional::IfProvisional;
 use super::{Chore, Ddl};
@@ -153,6 +153,7 @@ impl Ddl {
             let Some(source) = listed.view_source() else { continue };
             let holding = match &listed.view_holders {
                 Some(it) if it.groups.iter().any(is_troubled) => continue,
+                Some(it) if self.has_lapsed_holder(it).await? => None,
                 Some(it) if self.ask_view_holders(it, false).await? => Some(it),
                 _ => None,
             };
@@ -173,7 +174,11 @@ impl Ddl {
                     continue;
                 }
                 // A change that has read the shorter list cannot be stored after this.
-                Some(it) => Some(ViewHolders { groups: &it.groups | &owners, token: it.token }),
+                Some(it) => {
+                    let mut eras = self.eras_of(&(&owners - &it.groups)).await?;
+                    eras.extend(&it.eras);
+                    Some(ViewHolders { groups: &it.groups | &owners, token: it.token, eras })
+                }
                 None => {
                     // Some may still hold the old token, and no later change would know of them.
                     if let Some(old) = &entry.view_holders {
@@ -215,7 +220,21 @@ impl Ddl {
         if groups.is_empty() {
             groups.insert(self.choose_group(active, token).await);
         }
-        Ok(Some(ViewHolders { groups, token }))
+        Ok(Some(ViewHolders { eras: self.eras_of(&groups).await?, groups, token }))
+    }
+
+    /// For groups that are not yet listed as a token's view holders, and so cannot have dropped it.
+    async fn eras_of(&self, groups: &BTreeSet<GroupId>) -> Result<BTreeMap<GroupId, Term>, Cause> {
+        let terms = groups.iter().map(|&group| (group, self.term(group)));
+        let eras = BTreeMap::from_iter(terms.filter(|(_, term)| term.was_vouched_since(Term(0))));
+        let may_store = eras.is_empty() || VersionGate::VIEW_HOLDER_ERAS.is_open_at(self.cluster_version().await?);
+        Ok(if may_store { eras } else { BTreeMap::new() })
+    }
+
+    /// Whether a new token would let one of them speak for the view again.
+    async fn has_lapsed_holder(&self, view_holders: &ViewHolders) -> Result<bool, Cause> {
+        let eras = self.eras_of(&view_holders.groups).await?;
+        Ok(eras.into_iter().any(|(group, term)| view_holders.may_have_forgotten(group, term)))
     }
 
     /// Of the collection that a view with this source reads. No answer rests on these being the right ones.

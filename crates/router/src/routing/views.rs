@@ -101,16 +101,17 @@ impl Routing {
         let (route, held_at) = self.process().routes.get_view(namespace)?;
         let view_holders = route.entry().view_holders.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
         let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
-        let ask = |&group| self.ask_view_holder(view_holders, group, false, time);
+        let ask = async |&group| (group, self.ask_view_holder(view_holders, group, false, time).await);
         // If none is left, the caller can look for a later copy, which may name more.
         let well = view_holders.groups.iter().filter(|&&group| !self.is_troubled(group));
         let mut answers: FuturesUnordered<_> = well.map(ask).collect();
         loop {
             match answers.next().await? {
-                // One that has been vouched for may have forgotten that it dropped the token.
-                Ok((Occupancy::Unused, term)) if !term.was_vouched_since(Term(0)) => return Some(route.clone()),
+                (group, Ok((Occupancy::Unused, term))) if !view_holders.may_have_forgotten(group, term) => {
+                    return Some(route.clone());
+                }
                 // The others may be silent, and there may be a later copy to look for.
-                Ok((Occupancy::Dropped, _)) => return None,
+                (_, Ok((Occupancy::Dropped, _))) => return None,
                 _ => {}
             }
         }

@@ -457,9 +457,22 @@ fn even_to_a_router_that_has_not_heard_of_that() {
     }
 }
 
-/// Open: see "After lost disks" in journal/reviews/waits-that-remain.md. It had lost nothing, and the view has been changed since.
 #[test]
-#[should_panic(expected = "site 2")]
+fn a_group_that_was_vouched_for_speaks_for_a_renewed_view_until_it_is_vouched_for_again() {
+    let mut cluster = with_views();
+    cluster.vouch_for(G2, cluster.store_of(G2));
+    cluster.pass(35_000);
+    count_in_lone_group(&mut cluster, 2, 2);
+    let old = cluster.store_of(G2);
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 0, ViewChange::Replace).await);
+    cluster.vouch_for(G2, old);
+    cluster.lags.extend([G0, G1].map(|group| (group, Duration::from_millis(10))));
+    cluster.lose_primary(GroupId::CATALOG);
+    let first_site = async |it: Client| it.begin().await?.count(NEAR, query(rawdoc! { "site": 0 }), 0, None).await;
+    assert_eq!(cluster.run(2, first_site).unwrap(), 0);
+}
+
+#[test]
 fn a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later() {
     let mut cluster = with_views();
     cluster.vouch_for(G2, cluster.store_of(G2));
