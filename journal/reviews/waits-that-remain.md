@@ -24,7 +24,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [A change to a view, for the groups of its collection](#a-view-without-the-catalog-or-its-sponsor) | Unavoidable, if reads in each are to go on without the others. That they did not is [fixed](../bugs/catalog/bug-view_waits_for_the_catalog_and_its_sponsor.md) |
 | [Listing a collection that a transaction has just made](#a-collection-that-a-transaction-has-just-made) | Needed |
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
-| [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model. Two of them, a successor's need of the catalog and a vouched group's silence on views, are **avoidable, and open** |
+| [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model. Two of them, a successor's need of the catalog and a vouched group's silence on views, were avoidable, and are fixed |
 | [In a restored cluster](#a-restored-cluster) | Needed while a router starts. That it lasted for good past two million sessions is [fixed](../bugs/backups/bug-many-restored-sessions-wait-for-the-catalog.md) |
 | A retryable write's half second for its seats; a slow primary's five seconds more; a join for a slow group; a rename for a drain; a move, a drop or a tally for a prepared transaction | [Each is the cost of a fix](exceptions-added.md#waits) |
 | A join too large to hold back, for a group that it does not read | [Fixed](../bugs/transactions/bug-large_join_waits_for_unrelated_group.md) |
@@ -129,8 +129,7 @@ A route whose receipts have been passed on since a loss may follow one that the 
 A catalog that was vouched for may have forgotten a collection. A group's copy of that collection's entry looks like any other, and a write that follows it goes where no other router will look. So a router's
 first use of a name asks the catalog, until the copies have been [renewed](../bugs/catalog/bug-forgotten-collection-comes-back.md).
 
-The first, a successor's need of the catalog, need not last for good: a pass that told it what the catalog knows, and fenced off the changes that were under way, could end it. That was not built, so it is open.
-[`long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog`](../../crates/router/tests/router/losses.rs) shows it, and is expected to fail.
+The first, a successor's need of the catalog, need not last for good: a pass that told it what the catalog knows, and fenced off the changes that were under way, could end it. It has since been [fixed in another way](../bug-successor_needs_the_catalog_for_good.md).
 
 A data group that was vouched for may have forgotten that it dropped a view's token, so it [never again speaks for a view](../bugs/catalog/bug-view_waits_for_the_catalog_and_its_sponsor.md#independent-check). A read there needs the catalog or another sponsor.
 That need not last for good either, if the catalog noted which tokens were drawn since. It has since been [fixed](../bug-vouched_group_never_speaks_for_a_view.md).

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{
-    ClaimReplica, ClaimResult, ClaimRow, Document, GroupId, Instant, Reservation, ReservationState, Rule, SessionId,
-    TransactionId, decode, encode, request,
+    ClaimReplica, ClaimResult, ClaimRow, Document, GroupId, GroupIncarnation, Instant, Reservation, ReservationState,
+    Rule, SessionId, TransactionId, decode, encode, request,
 };
 
 use super::anchored_at_loss::Anchored;
@@ -37,6 +37,7 @@ use super::epochs::Epoch;
 use super::reserved_at_loss::ReservedAtLoss;
 use super::{Chore, Coordinator};
 use crate::error::{Cause, unexpected_reply};
+use crate::routing::{LossRecords, Routing};
 use crate::runtime::{lock, try_join_all};
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
@@ -47,15 +48,19 @@ const RESERVATIONS_PER_PAGE: usize = 10_000;
 const REFUSALS_IN_FLIGHT_MAX: usize = 64;
 const LATE_REPORTS: &str = "lateReports";
 
-/// A router's copy, which is read once it hears of each loss.
+/// A router's copy, which is read as it hears of each loss.
 #[derive(Default)]
 pub(crate) struct LossWatermarks {
     /// See `should_hang_up_on`. Each has a reservation in the copy, which bounds them.
     hung_up_on: Mutex<BTreeSet<SessionId>>,
     copy: Mutex<Highest>,
+    /// The next copy, for when this router has listed exactly these successors.
+    coming: Mutex<Option<(Successors, Highest)>>,
     /// Held by the one task that is reading it.
     reading: futures::lock::Mutex<()>,
 }
+
+type Successors = Vec<(GroupId, GroupIncarnation)>;
 
 #[derive(Default)]
 struct Highest {
@@ -229,9 +234,9 @@ impl Coordinator {
         rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": self.epochs().current().stored() } }
     }
 
-    fn only_old(&self) -> RawDocumentBuf {
+    fn only_old(&self, has_successors: bool) -> RawDocumentBuf {
         let recorded = rawdoc! { "$or": [{ "page": { "$exists": true } }, { "reserved": { "$exists": true } }] };
-        match self.group_incarnations().has_successors() {
+        match has_successors {
             true => rawdoc! { "$or": [recorded, self.only_late()] },
             false => recorded,
         }
@@ -262,7 +267,7 @@ impl Coordinator {
     ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
         // This router may not have heard of the loss yet.
         self.load_groups().await?;
-        let mut filter = self.only_old();
+        let mut filter = self.only_old(self.group_incarnations().has_successors());
         after.into_iter().for_each(|after| filter.append(cstr!("_id"), rawdoc! { "$gt": after }));
         let Some(document) = self.read_catalog_page(SystemCollection::LossWatermarks, filter, 1).await?.pop() else {
             return Ok(None);
@@ -471,9 +476,24 @@ impl Coordinator {
             self.sleep(READ_PAUSE).await;
             return Ok(());
         };
+        let listed = self.group_incarnations().successors();
+        let is_new_loss = lock(&known.copy).successors_listed_by < successors_listed_by;
+        let coming = lock(&known.coming).take_if(|(read_for, _)| *read_for == listed);
+        let old = match coming.filter(|_| is_new_loss) {
+            Some((_, old)) => old,
+            None => self.fetch_loss_watermarks().await?,
+        };
+        let mut copy = lock(&known.copy);
+        let reports_due = if is_new_loss { self.now().instant + REPORT_WAIT } else { copy.reports_due };
+        *copy = Highest { successors_listed_by, reports_due, ..old };
+        Ok(())
+    }
+
+    /// Only once the catalog has listed a successor.
+    async fn fetch_loss_watermarks(&self) -> Result<Highest, Cause> {
         let late_reports = self.read_counter(LATE_REPORTS).await?;
         let lacks_witness = self.find_silent_witness().await?;
-        let mut old = Highest { successors_listed_by, late_reports, lacks_witness, ..Highest::default() };
+        let mut old = Highest { late_reports, lacks_witness, ..Highest::default() };
         let mut ended = self.process().reports.ended_reservations();
         let note = async |document: Document| {
             if let Ok(page) = trusted(&document).get_binary("ended") {
@@ -489,7 +509,7 @@ impl Coordinator {
             old.blind.extend(page.blind);
             Ok(())
         };
-        let heeded = rawdoc! { "$or": [self.only_old(), { "ended": { "$exists": true } }] };
+        let heeded = rawdoc! { "$or": [self.only_old(true), { "ended": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
         if !old.blind.is_empty() && Rule::HeedUsedNumbers.holds() {
             let note = async |document: Document| {
@@ -504,11 +524,25 @@ impl Coordinator {
         old.reserved.narrow(ended);
         old.refused = self.read_refused_numbers().await?;
         old.own_anchored = old.reserved.anchored_by(self.router_id());
-        let mut copy = lock(&known.copy);
-        let is_new_loss = copy.successors_listed_by < successors_listed_by;
-        old.reports_due = if is_new_loss { self.now().instant + REPORT_WAIT } else { copy.reports_due };
-        *copy = old;
-        Ok(())
+        Ok(old)
+    }
+}
+
+impl LossRecords for Routing {
+    async fn are_ready_for(&self, successors: Successors) -> Result<bool, Cause> {
+        let worker = Coordinator::of(self);
+        let known = &worker.process().loss_watermarks;
+        if lock(&known.coming).as_ref().is_some_and(|(read_for, _)| *read_for == successors) {
+            return Ok(true);
+        }
+        match known.reading.try_lock() {
+            Some(_alone) => {
+                let old = worker.fetch_loss_watermarks().await?;
+                *lock(&known.coming) = Some((successors, old));
+            }
+            None => worker.sleep(READ_PAUSE).await,
+        }
+        Ok(false)
     }
 }
 

@@ -106,6 +106,7 @@ impl Coordinator {
             worker.load_groups().await?;
             worker.bear_witness();
             worker.read_loss_watermarks_ahead();
+            worker.confirm_routes_ahead();
             Ok(())
         });
     }

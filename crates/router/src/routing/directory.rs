@@ -9,7 +9,7 @@ use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Membership};
 
-use super::Routing;
+use super::{LossRecords, Routing};
 use crate::error::{Cause, Result};
 use crate::runtime::lock;
 
@@ -52,9 +52,7 @@ impl Routing {
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         self.load_key().await?;
         let last_route = self.process().routes.last_number();
-        let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
-        let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
-        let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let mut entries = self.read_groups().await?;
         for entry in &mut entries {
             self.compare_vintages(entry);
             if self.process().group_incarnations.list(entry, self.floor()) {
@@ -65,7 +63,6 @@ impl Routing {
         self.process().group_incarnations.count_losses(&entries);
         self.process().routes.note_listing(last_route);
         assert!(self.key().is_some(), "{} groups would be known before the cluster's key", entries.len());
-        entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));
         lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
@@ -73,6 +70,22 @@ impl Routing {
         self.dial_new_groups();
         entries.retain(|entry| entry.standing != Standing::Removed);
         Ok(entries)
+    }
+
+    /// News of a loss is given only once its records are here too. If the catalog falls silent first, this router goes on serving the
+    /// other groups, as any does that has not heard.
+    async fn read_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
+        loop {
+            let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
+            let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
+            let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+            entries.sort_by_key(|entry| entry.id);
+            let successors = entries.iter().filter(|it| it.is_successor()).map(|it| (it.id, it.group_incarnation));
+            let is_news = |(id, listed)| self.group_incarnations().of(id).is_some_and(|known| known != listed);
+            if !successors.clone().any(is_news) || Box::pin(self.are_ready_for(successors.collect())).await? {
+                return Ok(entries);
+            }
+        }
     }
 
     /// Whether all these groups exist. Afterwards, those that do can be called.

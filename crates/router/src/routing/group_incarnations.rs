@@ -11,16 +11,19 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, Route, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Identity, Timestamp};
+use waybill_protocol::{CollectionId, Document, GroupId, GroupIncarnation, Identity, Timestamp};
 
-use super::Routing;
 use super::routes::replaces;
+use super::{Chore, Routing};
 use crate::error::Cause;
 use crate::runtime::lock;
+
+const SETTLING_PAUSE: Duration = Duration::from_secs(1);
 
 /// Of the catalog, and of the groups that it lists or has removed.
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(crate) struct GroupIncarnations {
     losses: AtomicU32,
     /// For a collection: what `successors_listed_by` was, and a version that the catalog had not replaced after that.
     confirmed: Mutex<BTreeMap<CollectionId, (u64, u64)>>,
+    /// What `successors_listed_by` was when every collection was last confirmed. The one task that is doing so holds it.
+    all_confirmed_for: futures::lock::Mutex<u64>,
 }
 
 struct Listed {
@@ -80,6 +85,12 @@ impl GroupIncarnations {
         self.successors_listed_by() > 0
     }
 
+    /// In order.
+    pub(crate) fn successors(&self) -> Vec<(GroupId, GroupIncarnation)> {
+        let listed = lock(&self.listed);
+        listed.iter().filter(|(_, it)| it.succeeded_by > 0).map(|(&id, it)| (id, it.group_incarnation)).collect()
+    }
+
     pub(crate) fn is_successor(&self, group: GroupId) -> bool {
         lock(&self.listed).get(&group).is_some_and(|listed| listed.forgot_through != CollectionId::default())
     }
@@ -106,6 +117,15 @@ impl GroupIncarnations {
         listed_by > 0
             && self.may_have_forgotten(group, entry.id)
             && lock(&self.confirmed).get(&entry.id).is_none_or(is_too_early)
+    }
+
+    /// The catalog had not replaced the entry at some time after `successors_listed_by` gave this.
+    fn note_confirmed(&self, entry: &CollectionEntry, listed_by: u64) {
+        let mut confirmed = lock(&self.confirmed);
+        let known = confirmed.entry(entry.id).or_insert((listed_by, entry.version));
+        if known.0 < listed_by || known.0 == listed_by && entry.version < known.1 {
+            *known = (listed_by, entry.version);
+        }
     }
 
     /// Whether a node that says this of itself is a stranger. The catalog is the first whose primary is heard from.
@@ -147,15 +167,55 @@ impl Routing {
     pub(crate) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
         let group_incarnations = &self.process().group_incarnations;
         let listed_by = group_incarnations.successors_listed_by.load(SeqCst);
-        let is_current = self.load_route(&entry.namespace).await?.is_some_and(|now| !replaces(&now, Some(entry)));
+        let in_catalog =
+            async { Ok(self.load_route(&entry.namespace).await?.is_some_and(|now| !replaces(&now, Some(entry)))) };
+        // Groups can show that it is stale, but not that it is current.
+        let in_groups = async || self.route_from_groups(&entry.namespace, Some(entry), None).await.map(|_| false);
+        let is_current = Box::pin(self.with_stand_in(in_catalog, in_groups)).await?;
         if is_current {
-            let mut confirmed = lock(&group_incarnations.confirmed);
-            let known = confirmed.entry(entry.id).or_insert((listed_by, entry.version));
-            if known.0 < listed_by || known.0 == listed_by && entry.version < known.1 {
-                *known = (listed_by, entry.version);
-            }
+            group_incarnations.note_confirmed(entry, listed_by);
         }
         Ok(is_current)
+    }
+
+    /// Once after each loss that this router hears of, since it may first use a collection while the catalog is silent.
+    pub(crate) fn confirm_routes_ahead(&self) {
+        if self.group_incarnations().has_successors() {
+            self.start_chore(Chore::ConfirmRoutes, async |worker| worker.confirm_all_routes().await);
+        }
+    }
+
+    async fn confirm_all_routes(&self) -> Result<(), Cause> {
+        let known = self.group_incarnations();
+        let listed_by = known.successors_listed_by();
+        let Some(mut done_for) = known.all_confirmed_for.try_lock().filter(|it| **it != listed_by) else {
+            return Ok(());
+        };
+        if known.successors().into_iter().any(|(group, _)| known.is_joining_successor(group)) {
+            return Ok(());
+        }
+        let newest = lock(&known.listed).values().map(|it| it.forgot_through).max().unwrap_or_default();
+        let mut ids = rawdoc! { "$lte": i64::from(newest.0) };
+        while known.successors_listed_by() == listed_by {
+            let mut unsettled = Vec::new();
+            let confirm = async |document: Document| {
+                let entry = CollectionEntry::from_document(trusted(&document))?;
+                match entry.stage == Stage::Ready && entry.moves.turn.is_none() {
+                    true => known.note_confirmed(&entry, listed_by),
+                    false => unsettled.push(i64::from(entry.id.0)),
+                }
+                Ok(())
+            };
+            let older = rawdoc! { "id": ids, "stage": { "$ne": "dropped" } };
+            self.walk_catalog(SystemCollection::Collections, older, confirm).await?;
+            if unsettled.is_empty() {
+                *done_for = listed_by;
+                break;
+            }
+            ids = rawdoc! { "$in": bson::RawArrayBuf::from_iter(unsettled) };
+            self.sleep(SETTLING_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Whether the group that has just answered for this time may have replaced another since.

@@ -48,7 +48,7 @@ pub(crate) use self::permit::counter_of;
 use self::routes::{Loads, Routes};
 pub(crate) use self::routes::{OR_MOVED_TOO_OFTEN, check_not_view, is_served, is_view, replaced};
 pub(crate) use self::transfer::called_off;
-pub(crate) use self::upward::{CatalogAccess, CatalogWrite, Repair};
+pub(crate) use self::upward::{CatalogAccess, CatalogWrite, LossRecords, Repair};
 pub(crate) use self::views::Resolved;
 pub(crate) use self::views::{DEPTH_MAX, conflicting_collations, too_deep};
 use crate::handle::own_state;
@@ -94,6 +94,7 @@ pub(crate) struct Local {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
+    ConfirmRoutes,
     RecordMembership(GroupId),
     RefreshRoute(CollectionId),
     StoreBookmark(GroupId),

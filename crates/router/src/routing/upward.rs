@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
-use waybill_protocol::{Change, Document, GroupId, Query, SessionId, Timestamp};
+use waybill_protocol::{Change, Document, GroupId, GroupIncarnation, Query, SessionId, Timestamp};
 
 use crate::error::Cause;
 
@@ -28,6 +28,12 @@ pub(crate) trait CatalogAccess {
 pub(crate) struct CatalogWrite {
     pub(crate) matched: u64,
     pub(crate) image: Option<Document>,
+}
+
+/// Once a router knows of a loss, every retryable write and transaction needs the catalog's record of it. Implemented in `commit`.
+pub(crate) trait LossRecords {
+    /// Whether they have been read since the catalog listed exactly these successors. If not, it takes a step towards that.
+    async fn are_ready_for(&self, successors: Vec<(GroupId, GroupIncarnation)>) -> Result<bool, Cause>;
 }
 
 /// Whoever needs a route finishes the change that is in its way. Implemented in `ddl`.

@@ -56,8 +56,9 @@ const ALLOWED: &[(&str, &str)] = &[
     ("runtime/mod.rs", "`crate::state`, which is not before it"),
     ("state.rs", "`crate::router`, which is not before it"),
     ("router.rs", "`crate::worker`, which is not before it"),
-    // The traits by which a handle calls a later one: `CatalogAccess`, `Repair` and `CloseCursor`.
+    // The traits by which a handle calls a later one: `CatalogAccess`, `LossRecords`, `Repair` and `CloseCursor`.
     ("operation/catalog.rs", "`impl Routing`, which belongs in routing/"),
+    ("commit/loss_watermarks.rs", "`impl Routing`, which belongs in routing/"),
     ("ddl/repair.rs", "`impl Routing`, which belongs in routing/"),
     ("read/cursor.rs", "`impl Transactions`, which belongs in transaction/"),
 ];

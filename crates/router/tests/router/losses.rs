@@ -1871,9 +1871,47 @@ fn a_plain_write_that_is_being_run_again_as_a_transaction_applies_once_across_a_
     }
 }
 
-/// Open: see "After lost disks" in journal/reviews/waits-that-remain.md.
 #[test]
-#[should_panic(expected = "the successor waits for the catalog")]
+fn healthy_groups_serve_whenever_the_catalog_elects_after_a_loss() {
+    for steps in [0, 1, 10, 100, 300, 600, 900] {
+        let mut cluster = Cluster::with_stock();
+        cluster.form_again(G2);
+        cluster.requests.clear();
+        cluster.start(0, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+        let is_enrolment = |it: &Request| matches!(it, Request::Cluster(waybill_protocol::ClusterRequest::Enrol(_)));
+        cluster.pass_until(|cluster| cluster.requests.iter().any(|(_, request)| is_enrolment(request)));
+        cluster.pass(steps);
+        cluster.lose_primary(GroupId::CATALOG);
+        let writes = [0, 1, 2].map(|router| {
+            cluster.start(router, async move |it| it.retryable(id(70 + router as u32)).write(add(0, 1)).await)
+        });
+        cluster.pass(1000);
+        assert!(writes.iter().all(|write| write.is_done()), "after {steps} steps");
+        writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write).unwrap().matched, 1));
+    }
+}
+
+#[test]
+fn without_the_catalog_a_successor_serves_a_new_router_and_misleads_no_stale_one() {
+    let mut cluster = Cluster::with_stock();
+    for (site, to) in [(2, "g0"), (1, "g2")] {
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+        cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    }
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.restart_router(2);
+    cluster.pass(3000);
+    cluster.lose_primary(GroupId::CATALOG);
+    for (router, site) in [(1, 2), (2, 1)] {
+        let document = insert(rawdoc! { "_id": 10 + site, "site": site, "count": site });
+        cluster.run(router, async |it| it.write(document).await).unwrap();
+    }
+    cluster.elect(GroupId::CATALOG);
+    assert_eq!(cluster.counts(), [0, 0, 1, 2]);
+}
+
+#[test]
 fn long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog() {
     let waits = |has_loss: bool| {
         let mut cluster = Cluster::with_stock();
