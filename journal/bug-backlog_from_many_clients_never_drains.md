@@ -18,4 +18,17 @@ The profile was flat, with no function over 3%. So it is the length of the queue
 
 **Fix.** [The queue waits in the routers](decisions/backpressure.md), whose page has the results and the costs.
 
+**Beside a resync.** The drill `long-partition` ran on one group, with `--cut-s 8 --burst 1000 --ballast-mib 768 --log-retention-mib 128`, and a load average of about 60. Each row is one run. The last two ran at the same time, on the same cores.
+
+| Build | Cores | Writes a second | Throughput kept in the resync | A move's p99 before it; during it |
+|---|---|--:|--:|---|
+| After | 2 | 1,167 | 98% | 0.09 s; 0.14 s |
+| After | 2 | 1,900 | 113% | 2.5 s; 8.2 s. It was behind before the resync began, and caught up |
+| Before | 2 | 1,900 | 100% | 0.13 s; 0.35 s |
+| After | 4, shared | 1,700 | 100% | 0.27 s; 0.69 s. Over the whole run it was 22 s, and nothing failed |
+| Before | 4, shared | 1,700 | It was stopped after 340 s | It fell over 150 s behind, operations failed, and it gained only once it had the cores to itself |
+
+So the resync did not starve live traffic in any run that reached its end, and the new build recovered where the old did not. The second and third rows ran minutes apart on a noisy machine, and do not compare the builds.
+A resync still copies at a fixed pace, and does not slow down for a group that is behind.
+
 **Tests.** `crates/router/tests/router/backlogs.rs` counts what waits in the primary, and who passes whom.

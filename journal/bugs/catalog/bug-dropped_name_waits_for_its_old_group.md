@@ -21,3 +21,5 @@ The gap is about a second, and longer if the catalog cannot be written. But a fi
 **Nothing else broke it.** Staged: seven kinds of write, each after it had run, missed or been refused for a view, against a new collection with each of three shard keys or none; a repeat of a committed and of an aborted transaction;
 receipts that expired before they were collected; and a move that collecting called off. Read, and not staged: groups' copies of entries, abridged entries, `updateMany`, `$out`, forgetting, a removal that races the collecting, and vouching.
 Restores were not followed, and it was not run under load.
+
+**Read again on 2027-01-09, and not built again.** Any fix that acknowledges the new collection first leaves the receipt in the old group alone for a while. If that group is then lost, the best answer to the retry is `OutcomeUnknown`, where today it gets its receipt.

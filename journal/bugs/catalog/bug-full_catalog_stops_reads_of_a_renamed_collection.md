@@ -15,3 +15,7 @@ With no room at all, a drop is read as done, since it cannot be undone. A rename
 for a suspended version, and that was not built. Such a catalog soon cannot log the ceilings that its own reads need, so it is as good as down, and a rename waits for that too.
 
 **Tests.** `crates/router/tests/router/full_catalog.rs` fills the catalog at every step of each change.
+
+**With no room at all it is still open** (2027-01-09), and `so_it_is_when_the_catalog_has_no_room_at_all` is expected to fail. One design was worked through on paper, and not built: to read by an uncached route at the suspended version.
+But a group serves any request that names its version, so the suspension rests on no router ever having such a route. Updates and deletes get their routes as reads do, and a transaction's snapshot may move past the rename.
+Groups would first have to refuse writes at a nameless version, behind a gate.
