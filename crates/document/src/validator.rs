@@ -111,7 +111,7 @@ impl Validator {
     /// As in MongoDB, a rule that cannot be evaluated is broken. One that is too much work is an error.
     pub fn accepts(&self, document: &RawDocument) -> Result<bool> {
         let filter = self.rule.compiled()?;
-        work::bounded(|| Ok(filter.matches(document) == Ok(true)))
+        crate::collation::sparing(usize::MAX, || work::bounded(|| Ok(filter.matches(document) == Ok(true))))
     }
 
     /// Whether a write that puts `new` in place of `old` is within the rule.

@@ -542,3 +542,20 @@ fn words_and_collations_draw_on_the_budget() {
     assert_eq!(keyed(numeric, "1".repeat(1 << 20)), Ok(1));
     assert_eq!(keyed(doc! { "key": { "$**": 1 } }, fields(100_000, 1)), Ok(100_000));
 }
+
+#[test]
+fn comparisons_draw_on_the_allowance_as_their_documents_size_calls_for() {
+    let spanish = doc! { "locale": "es" };
+    let matches = |filter: Document, lines: Vec<String>| {
+        let filter = Collation::parse(&raw(&spanish)).unwrap().unwrap().attach(&raw(&filter));
+        let document = raw(&doc! { "a": lines });
+        measured(|| Filter::parse(&filter)?.matches(&document))
+    };
+    let lines = |start: &str, count| vec![format!("{start} {}", "de limones frescos ".repeat(5)); count];
+    assert_eq!(matches(doc! { "a": "naranjas" }, lines("caja", 140_000)), Ok(false));
+    assert_eq!(matches(doc! { "a": "12 naranjas" }, lines("13", 70_000)), Ok(false));
+    let many = doc! { "$or": Vec::from_iter((0..30).map(|it| doc! { "a": { "$lt": format!("0{it}") } })) };
+    assert_eq!(matches(many.clone(), lines("13", 1000)), Err(BUDGET));
+    let partial = doc! { "key": { "b": 1 }, "collation": &spanish, "partialFilterExpression": many };
+    assert_eq!(keyed(partial, lines("13", 1000)), Ok(0));
+}

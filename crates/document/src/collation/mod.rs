@@ -10,12 +10,16 @@
 mod icu;
 mod locales;
 mod options;
+mod price;
 
 use std::{cell::Cell, future::poll_fn, pin::pin};
 
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, spec::BinarySubtype};
 
-pub(crate) use self::icu::{append_key, compare};
+pub(crate) use self::{
+    icu::{append_key, compare},
+    price::sparing,
+};
 use crate::{
     Result, key,
     value::{Kind, Value, ValueBuf, Writer},
@@ -108,6 +112,12 @@ impl Collation {
     #[inline]
     pub(crate) fn bounded<T>(self, task: impl FnOnce() -> Result<T>) -> Result<T> {
         self.apply(|| work::bounded(task))
+    }
+
+    /// As `bounded`, for work on one document.
+    #[inline]
+    pub(crate) fn bounded_on<T>(self, document: &RawDocument, task: impl FnOnce() -> Result<T>) -> Result<T> {
+        sparing(document.as_bytes().len(), || self.bounded(task))
     }
 
     pub(crate) async fn apply_to_future<T>(self, task: impl Future<Output = T>) -> T {

@@ -152,7 +152,8 @@ impl Filter {
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        self.collation.bounded(|| self.root.matches_stored(self.as_tested(document)?.as_deref().unwrap_or(document)))
+        self.collation
+            .bounded_on(document, || self.root.matches_stored(self.as_tested(document)?.as_deref().unwrap_or(document)))
     }
 
     /// What its conditions must see, if that is not the document as it is stored.
@@ -182,7 +183,8 @@ impl Filter {
         if self.specials.as_ref().is_some_and(|specials| specials.is_measured_first) {
             return Ok(true);
         }
-        self.collation.bounded(|| Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
+        self.collation
+            .bounded_on(document, || Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
     }
 
     /// Fails if an `$expr` has a constant part that does, as MongoDB's optimiser would before anything was matched.

@@ -163,7 +163,8 @@ impl Chain {
         work::charge(MOVE_WORK + self.moving_bytes());
         if let Some(document) = self.moving.take() {
             let Some(stage) = self.stages.get_mut(self.place) else { return Ok(Step::Document(document)) };
-            self.moving = work::bounded(|| stage.push(document))?;
+            self.moving =
+                crate::collation::sparing(document.as_bytes().len(), || work::bounded(|| stage.push(document)))?;
             self.place += 1;
             return Ok(Step::Again);
         }

@@ -87,7 +87,9 @@ impl Projection {
     /// The filter is the query's, which a positional projection consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
         let draws = Draws::of(document.into());
-        filter.collation().bounded(|| self.apply_in(&Scope::new(document.into(), None).drawing(&draws), filter))
+        filter
+            .collation()
+            .bounded_on(document, || self.apply_in(&Scope::new(document.into(), None).drawing(&draws), filter))
     }
 
     pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {

@@ -128,7 +128,7 @@ impl Update {
 
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        self.collation.unwrap_or(filter.collation()).bounded(|| {
+        self.collation.unwrap_or(filter.collation()).bounded_on(document, || {
             let updated = self.run(document.into(), Some(filter), context)?;
             check_size(self.sorted(updated))
         })

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::IndexSpec;
 use crate::{
     Error, KeptFilter, Result,
+    collation::sparing,
     index::{Contents, KeyRange, for_each_tuple, long, old_null, tuples::for_each_tuple_and_array},
     value::{Value, ValueBuf, Writer},
     work,
@@ -148,7 +149,8 @@ impl IndexSpec {
                 ..IndexKeys::none_after(&meter)
             })
         };
-        self.collation().apply(|| work::within(budget, list))
+        // A stored filter must go on working for every document that format 30 let it.
+        sparing(usize::MAX, || self.collation().apply(|| work::within(budget, list)))
     }
 
     fn key_of(&self, values: &[Value]) -> Vec<u8> {
