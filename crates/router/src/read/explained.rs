@@ -73,7 +73,7 @@ impl Operation {
                         stages.truncate(stages.len() - usize::from(matches!(purpose, Purpose::Count)));
                         return Ok(Explained::View { stages, collation });
                     }
-                    all = super::aggregate::bind(&Variables::new(None, self.time())?, &view.stages)?;
+                    all = super::aggregate::bind(&Variables::new(None, self.time())?, &self.stages_of_view(&view))?;
                     (collation, namespace) = (view.collation_for(collation)?, view.source);
                 }
             }
