@@ -573,7 +573,9 @@ def test_an_event_has_its_drivers_session_through_a_failover(monkeypatch):
     with Cluster.running(groups=2, settings={"auth": "true"}) as cluster, cluster.router(0, username="admin", password=password) as client:
         stock, hold = shard(client.freight.stock), lambda mode: client.admin.command("configureFailPoint", "holdAfterVotes", mode=mode)
         with stock.watch() as stream, client.start_session() as session, ThreadPoolExecutor() as pool:
-            session.with_transaction(lambda _: stock.insert_one({}, session=session))
+            with stock.watch([{"$match": {"lsid.id": session.session_id["id"]}}]) as filtered:
+                session.with_transaction(lambda _: stock.insert_one({}, session=session))
+                assert take(filtered, 1)
             session.start_transaction()
             stock.insert_many([{"_id": key} for key in range(20)], session=session)
             hold("alwaysOn")

@@ -185,6 +185,12 @@ impl Event {
         matches!(self.body, Body::Document(_)).then(|| self.plain.get_or_init(render).as_deref()).flatten().map(trusted)
     }
 
+    /// Whether its `lsid` may differ from that of `plain`. A backup knows sessions as they are stored.
+    pub(crate) fn shows_given_session(&self, presentation: Presentation) -> bool {
+        !presentation.is_for_backup
+            && self.transaction.is_some_and(|id| Some(id.session.tag()) == presentation.reader_tag)
+    }
+
     /// Nothing if such a stream does not show it. `looked_up` is for `FullDocument::UpdateLookup`.
     pub(crate) fn render(
         &self,
@@ -204,9 +210,7 @@ impl Event {
             event.append(cstr!("ns"), namespace_to_document(&self.namespace));
             event
         };
-        // A backup knows sessions as they are stored.
-        let is_readers = self.transaction.is_some_and(|id| Some(id.session.tag()) == presentation.reader_tag);
-        let given_session = self.given_session.filter(|_| is_readers && !presentation.is_for_backup);
+        let given_session = self.given_session.filter(|_| self.shows_given_session(presentation));
         let transaction =
             self.transaction.map(|id| TransactionId { session: given_session.unwrap_or(id.session), ..id });
         match &self.body {

@@ -535,3 +535,26 @@ fn history_gives_way_on_a_full_disk_but_for_the_latest_and_what_is_held() {
     cluster.assert_history_lost(&held.unwrap());
     assert_eq!(summary(&cluster.events_after(2, &recent).unwrap()), ["update stock 0"]);
 }
+
+#[test]
+fn a_users_filtered_stream_drops_an_event_without_a_copy_of_its_own() {
+    let [anonymous, users] = [None, Some(7)].map(|reader_tag| {
+        let mut cluster = Cluster::with_stock();
+        let start = StreamStart::ResumeAfter(cluster.open_stream());
+        for id in 10..60 {
+            let large = insert(rawdoc! { "_id": id, "site": 0, "note": "x".repeat(50_000) });
+            cluster.run(0, async |client| client.write(large).await).unwrap();
+        }
+        let meter = waybill_document::WorkMeter::start();
+        let events = cluster.run(0, async move |client| {
+            let watched = Watched { name: "freight".into(), has_internal: false };
+            let (shown, stages) =
+                (Presentation { reader_tag, ..Presentation::default() }, [bytes(rawdoc! { "$match": { "a": 1 } })]);
+            let batch = client.begin().await?.watch(STOCK, watched, start, shown, &stages, Batching::default()).await?;
+            drain(client, batch).await
+        });
+        assert!(events.unwrap().is_empty());
+        meter.read()
+    });
+    assert!(users < anonymous + anonymous / 10, "{users} against {anonymous}");
+}

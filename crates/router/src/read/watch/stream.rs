@@ -70,7 +70,8 @@ enum Room {
 impl ChangeStream {
     pub(super) fn new(watched: Watched, token: ResumeToken, presentation: Presentation, output: Output) -> Self {
         let (looked_up, held, ready, end, failure, until, turn_bytes) = Default::default();
-        let uses_plain = output.filter().is_some() && presentation == Presentation::default();
+        let uses_plain =
+            output.filter().is_some() && Presentation { reader_tag: None, ..presentation } == Presentation::default();
         let source = EventSource::new(watched, token.position.time, uses_plain);
         let owes_fragments = token.is_inside_event();
         Self {
@@ -190,9 +191,7 @@ impl ChangeStream {
         }
         let Some(next) = next else { return Ok(batch_bytes == 0 && Box::pin(self.fill(operation)).await?) };
         self.turn_bytes += next.bytes();
-        if let Some(filter) = self.output.filter().filter(|_| self.source.uses_plain)
-            && next.plain(self.token.cluster).is_some_and(|plain| filter.matches(plain).is_ok_and(|it| !it))
-        {
+        if self.drops_plain(next) {
             self.source.events.pop_front();
             return Ok(true);
         }
@@ -223,6 +222,15 @@ impl ChangeStream {
             Room::Made => self.show_next().map(|()| true),
             room => Ok(room == Room::Awaited),
         }
+    }
+
+    /// Whether the rendering that streams share is enough to show that its filter drops the event.
+    fn drops_plain(&self, event: &Event) -> bool {
+        let Some(filter) = self.output.filter().filter(|_| self.source.uses_plain) else { return false };
+        event.plain(self.token.cluster).is_some_and(|plain| match event.shows_given_session(self.presentation) {
+            true => filter.may_match(plain, &|path| path.split('.').next() == Some("lsid")) == Ok(false),
+            false => filter.matches(plain) == Ok(false),
+        })
     }
 
     async fn fill(&mut self, operation: &mut Operation) -> Result<bool, Cause> {
