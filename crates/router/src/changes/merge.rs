@@ -132,6 +132,7 @@ impl Merge {
         });
         while let Some((group, read)) = calls.next().await {
             let ChangesRead::Page(page) = read? else { return Err(history_lost()) };
+            worker.note_era(group);
             let is_of_groups = |(at, row): &(Position, Document)| {
                 *at >= self.listed_through && matches!(decode::<(&str, _)>(row), Ok((_, CollectionId::GROUPS)))
             };

@@ -16,6 +16,7 @@ mod turns;
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex};
 
+use self::eras::Eras;
 pub(crate) use self::event::Event;
 pub use self::event::{FullDocument, Presentation, Watched};
 use self::lookups::Lookups;
@@ -41,6 +42,7 @@ own_state!(Changes in changes);
 #[derive(Default)]
 pub(crate) struct Shared {
     tail: Mutex<Tail>,
+    eras: Eras,
     lookups: Mutex<Lookups>,
     turns: Arc<Mutex<Turns>>,
     events_sent: Counter,

@@ -70,7 +70,10 @@ impl Changes {
         let mut start = None;
         loop {
             match self.call(group, request::RecordChanges { retention, start }, None).await? {
-                Recording::Begun(history) => return Ok(history),
+                Recording::Begun(history) => {
+                    self.note_era(group);
+                    return Ok(history);
+                }
                 Recording::Unbegun(nonce) => {
                     self.rename_history_if_vouched(group).await?;
                     let is_original = self.load_groups().await?.iter().any(|it| it.id == group && it.losses == 0);

@@ -44,6 +44,8 @@ pub(super) struct Tail {
     interests: BTreeMap<String, Interest>,
     /// The router's time when a stream last looked.
     wanted_through: Timestamp,
+    /// As `vouchings_heard` gave it when the tail began. It ends at the next.
+    vouchings: u64,
 }
 
 struct Interest {
@@ -124,7 +126,9 @@ impl Changes {
     /// Nothing if the tail does not reach back so far.
     pub(crate) fn take_from_tail(&self, watched: &Watched, from: &Position, uses_plain: bool) -> Option<Taken> {
         let (mut tail, used, time) = (lock(&self.process().tail), self.now().instant, self.floor());
+        let vouchings = self.vouchings_heard();
         if tail.asked_through.is_none() {
+            tail.vouchings = vouchings;
             let start = Position::end_of(time);
             (tail.start, tail.end, tail.asked_through) = (start.clone(), start.clone(), Some(time));
             self.start_chore(Chore::ExtendTail, async |worker| {
@@ -143,14 +147,14 @@ impl Changes {
         tail.is_filtered |= uses_plain;
         let interest = tail.interests.get_mut(&watched.name)?;
         interest.used = used;
-        (*from >= interest.from && *from >= tail.start).then(|| tail.take(watched, from))
+        (*from >= interest.from && *from >= tail.start && tail.vouchings == vouchings).then(|| tail.take(watched, from))
     }
 
     async fn extend_tail(&self, mut merge: Merge) -> Result<(), Cause> {
         loop {
             let (began, through) = (self.now().instant, self.floor());
             let scopes = lock(&self.process().tail).begin_round(began, through);
-            if scopes.is_empty() {
+            if scopes.is_empty() || lock(&self.process().tail).vouchings != self.vouchings_heard() {
                 return Ok(());
             }
             let (mut due, mut read) = (began + ROUND_PERIOD, merge.advance(self, &scopes, through).await);

@@ -383,6 +383,26 @@ fn even_if_cluster_time_has_gone_back_with_it() {
 }
 
 #[test]
+fn and_for_a_stream_that_stays_open_while_cluster_time_goes_back() {
+    let mut cluster = Cluster::new(1).stocked();
+    cluster.open_stream();
+    let old = [GroupId::CATALOG, G0].map(|group| (group, cluster.store_of(group)));
+    cluster.set_clock_ahead(G0, Duration::from_secs(600));
+    cluster.add_one(0);
+    let open = cluster.run(2, start("freight", StreamStart::Now)).unwrap();
+    cluster.paused = Some(2);
+    cluster.set_clock_ahead(G0, Duration::ZERO);
+    old.into_iter().for_each(|(group, disk)| cluster.vouch_for(group, disk));
+    (0..2).for_each(|router| cluster.restart_router(router));
+    let afresh = cluster.open_stream();
+    cluster.add_one(0);
+    cluster.paused = None;
+    let drained = cluster.run(2, async |client| drain(client, open).await);
+    assert_eq!(drained.unwrap_err().cause.code, Code::ChangeStreamHistoryLost);
+    assert_eq!(cluster.events_after(2, &afresh).unwrap().len(), 1);
+}
+
+#[test]
 fn recording_that_is_always_on_begins_again_after_a_vouching() {
     for group in [G1, GroupId::CATALOG] {
         let mut cluster = Cluster::with_stock();

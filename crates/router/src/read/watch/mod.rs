@@ -40,8 +40,9 @@ impl Operation {
         perform!(self, async {
             self.check_reads_the_present("a change stream")?;
             let output = Output::parse(self, stages).await?;
+            let vouchings = self.worker.vouchings_heard();
             let token = self.first_token(start).await?;
-            let stream = ChangeStream::new(watched, token, presentation, output);
+            let stream = ChangeStream::new(watched, token, vouchings, presentation, output);
             self.first_batch(namespace, Results::of_changes(stream), batching).await
         })
     }
@@ -91,10 +92,7 @@ impl Operation {
                 ResumeToken::start_of(cluster, merge.position().time)
             }
         };
-        if token.cluster != cluster {
-            let message = "this resume token is another cluster's, or from before an operator vouched for a disk";
-            return Err(Cause::new(Code::ChangeStreamHistoryLost, message));
-        }
+        token.check_is_of(cluster)?;
         if token.position.time < history.complete_from { Err(history_lost()) } else { Ok(token) }
     }
 }

@@ -6,6 +6,7 @@
 //! event, since any can be had again.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, cstr, rawdoc};
@@ -26,6 +27,7 @@ use crate::runtime::Pacer;
 const TURN_BYTES: usize = 512 << 10;
 /// How long a stream may take to find an event again, once it has been lent the memory for it.
 const RETURN_TIME_MAX: Duration = Duration::from_secs(2);
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(in crate::read) struct ChangeStream {
     source: EventSource,
@@ -37,6 +39,8 @@ pub(in crate::read) struct ChangeStream {
     reached: Option<(Position, Bookmark)>,
     ready: VecDeque<(ResumeToken, RawDocumentBuf)>,
     token: ResumeToken,
+    /// How many its router had heard of when the token was last found to be of the present history.
+    vouchings: u64,
     /// It was resumed inside a split event, whose rest has yet to be made.
     owes_fragments: bool,
     /// Of the `invalidate` that ends it, once `ready` has gone.
@@ -68,7 +72,13 @@ enum Room {
 }
 
 impl ChangeStream {
-    pub(super) fn new(watched: Watched, token: ResumeToken, presentation: Presentation, output: Output) -> Self {
+    pub(super) fn new(
+        watched: Watched,
+        token: ResumeToken,
+        vouchings: u64,
+        presentation: Presentation,
+        output: Output,
+    ) -> Self {
         let (looked_up, held, ready, end, failure, until, turn_bytes) = Default::default();
         let uses_plain =
             output.filter().is_some() && Presentation { reader_tag: None, ..presentation } == Presentation::default();
@@ -84,6 +94,7 @@ impl ChangeStream {
             reached: None,
             ready,
             token,
+            vouchings,
             end,
             failure,
             until,
@@ -181,6 +192,10 @@ impl ChangeStream {
 
     /// False if the batch should end here.
     async fn step(&mut self, operation: &mut Operation, batch_bytes: usize) -> Result<bool, Cause> {
+        let vouchings = operation.worker.vouchings_heard();
+        if vouchings != self.vouchings {
+            return Ok(batch_bytes == 0 && Box::pin(self.check_history(operation, vouchings)).await?);
+        }
         let (next, time) = (self.source.events.front(), self.source.time());
         let is_over = |held: &mut Held| {
             time > held.token.position.time || next.is_some_and(|next| next.transaction != Some(held.transaction))
@@ -231,6 +246,18 @@ impl ChangeStream {
             true => filter.may_match(plain, &|path| path.split('.').next() == Some("lsid")) == Ok(false),
             false => filter.matches(plain) == Ok(false),
         })
+    }
+
+    /// False if the catalog cannot say yet.
+    async fn check_history(&mut self, operation: &Operation, vouchings: u64) -> Result<bool, Cause> {
+        let worker = &operation.worker;
+        match worker.until(worker.now().instant + CATALOG_PATIENCE, pin!(worker.history_name())).await {
+            Some(Ok(history)) => self.token.check_is_of(history)?,
+            Some(Err(cause)) if !is_transient(cause.code) => return Err(cause),
+            _ => return Ok(false),
+        }
+        self.vouchings = vouchings;
+        Ok(true)
     }
 
     async fn fill(&mut self, operation: &mut Operation) -> Result<bool, Cause> {
