@@ -585,3 +585,15 @@ def test_an_event_has_its_drivers_session_through_a_failover(monkeypatch):
                 hold("off")
                 commit.result()
             assert {event["lsid"]["id"] for event in take(stream, 21)} == {session.session_id["id"]}
+
+
+@pytest.mark.waybill_only
+def test_a_lookup_finds_nothing_under_a_name_that_a_restore_has_closed(cluster, db):
+    db.prices.insert_one({})
+    with cluster.router(0) as own, cluster.router(1) as other, own[db.name].watch(full_document="updateLookup") as stream:
+        own[db.name].prices.update_one({}, {"$set": {"price": 0}})
+        other[db.name].command("collMod", "prices", restoring="replacing")
+        try:
+            assert take(stream, 1)[0]["fullDocument"] is None
+        finally:
+            db.command("collMod", "prices", restoring="off")

@@ -108,7 +108,7 @@ struct Matches {
     lacked: Option<Document>,
 }
 
-/// Nothing if the document has gone, or the name is now another collection's.
+/// Nothing if the document has gone, or the name is now another collection's, or a restore has closed it to replace it.
 async fn look_up(
     operation: &Operation,
     shardings: &Shardings,
@@ -164,7 +164,11 @@ async fn find(
         };
         match read.await {
             Ok(found) => return Ok(found),
-            Err(Fault::Failed(cause)) if cause.code == Code::CommandNotSupportedOnView => return Ok(Matches::default()),
+            Err(Fault::Failed(cause))
+                if matches!(cause.code, Code::CommandNotSupportedOnView | Code::ConflictingOperationInProgress) =>
+            {
+                return Ok(Matches::default());
+            }
             Err(Fault::Failed(cause)) if cause.code != Code::QueryPlanKilled => return Err(cause),
             Err(_) => {}
         }
