@@ -207,9 +207,14 @@ fn a_read_that_shows_a_later_write_without_an_earlier_is_followed_by_none_that_g
 fn a_pipeline_that_is_too_long_is_refused_before_its_collections_are_looked_up() {
     let mut cluster = Cluster::with_stock();
     let stages = Vec::from_iter((0..2000).map(|number| bytes(rawdoc! { "$unionWith": format!("c{number}") })));
-    let before = cluster.requests.len();
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = asked.clone();
+    cluster.lose(move |_, _| {
+        counter.set(counter.get() + 1);
+        Lose::Nothing
+    });
     let run =
         async move |client: Client| client.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await;
     assert!(cluster.run(0, run).is_err());
-    assert!(cluster.requests.len() - before < 100);
+    assert!(asked.get() < 100);
 }
