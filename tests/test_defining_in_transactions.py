@@ -61,6 +61,7 @@ def test_nor_does_it_if_its_router_knew_the_collection_before_its_indexes(cluste
         own.command("create", "pallets", session=session)
         assert other.pallets.find_one() is None
         own.pallets.create_index("n", unique=True, session=session)
+        assert other.pallets.find_one(hint="absent") is None
         other.pallets.insert_many([{"n": 1}, {"n": 1}])
         session.abort_transaction()
     assert db.pallets.count_documents({}) == 2 and set(db.pallets.index_information()) == {"_id_"}
