@@ -135,6 +135,10 @@ impl Outcomes<'_> {
                 return Ok(None);
             }
             outcome.insert("backup", &name);
+            // That was another backup's word.
+            if outcome.remove("spared").is_some() {
+                outcome.insert("_id", outcome.get_str("_id")?.replace(".partial", ".possible"));
+            }
             if matches!(sent, Sent::AllInDoubt | Sent::Spared) && is_certain {
                 // Under an `_id` of its own, lest it replace what a whole restore has made certain.
                 outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));

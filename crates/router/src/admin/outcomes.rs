@@ -60,7 +60,9 @@ impl Operation {
                     let filter = rawdoc! { "_id": { "$gt": after } };
                     let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
                     match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
-                        Some(last) => (page, Some(Place::Inherited(last))),
+                        Some(last) => {
+                            (Admin::of(worker).allowing_for_losses(page).await?, Some(Place::Inherited(last)))
+                        }
                         None => (Admin::of(worker).describe_naming().await?, None),
                     }
                 }
@@ -230,6 +232,20 @@ impl Admin {
             whole.push(describe_session(&blocks, true));
         }
         Ok(whole)
+    }
+
+    /// The same for what was restored here, of which nothing says whether it came before the loss.
+    async fn allowing_for_losses(&self, mut inherited: Vec<Document>) -> Result<Vec<Document>, Cause> {
+        self.load_groups().await?;
+        if self.has_unrepaired_loss().await? {
+            for listing in inherited.iter_mut().filter(|it| trusted(it).get_bool("certain").unwrap_or(false)) {
+                let blocks = blocks_in(listing)?;
+                if !blocks.is_empty() {
+                    *listing = describe_session(&blocks, false);
+                }
+            }
+        }
+        Ok(inherited)
     }
 
     pub(super) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
