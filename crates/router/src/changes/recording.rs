@@ -22,6 +22,7 @@ use crate::routing::Bookmark;
 use crate::runtime::try_join_all;
 
 const COPIED_PAGE_BYTES: u32 = 1 << 20;
+const RESUMING_WAIT: Duration = Duration::from_secs(2);
 
 impl Changes {
     /// Gives the history that all groups have, and the most bytes that any keeps. Afterwards this router's clock is above every
@@ -103,13 +104,19 @@ impl Changes {
         Ok(Some(self.record_in(group, retention).await?.complete_from))
     }
 
-    /// For a group that was vouched for, whose history has ended. The catalog's may have, too.
+    /// For a group that was vouched for, whose history has ended. The catalog's may have, too. A new one begins only once the
+    /// group's transactions in doubt are settled, which may need a group that is down, so that is not awaited for long.
     pub(crate) async fn resume_recording(&self, group: GroupId) -> Result<(), Cause> {
         let settings = self.load_change_settings().await?;
-        if self.should_record(&settings).await? {
-            self.record_in(group, settings.retention()).await?;
+        if !self.should_record(&settings).await? {
+            return Ok(());
         }
-        Ok(())
+        let worker = self.clone();
+        let mut record = Box::pin(async move { worker.record_in(group, settings.retention()).await.map(drop) });
+        self.until(self.now().instant + RESUMING_WAIT, record.as_mut()).await.unwrap_or_else(|| {
+            self.spawn(async move { _ = record.await });
+            Ok(())
+        })
     }
 
     pub(super) async fn should_record(&self, settings: &ChangeSettings) -> Result<bool, Cause> {
