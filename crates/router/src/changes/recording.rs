@@ -107,12 +107,21 @@ impl Changes {
     /// For a group that was vouched for, whose history has ended. The catalog's may have, too. A new one begins only once the
     /// group's transactions in doubt are settled, which may need a group that is down, so that is not awaited for long.
     pub(crate) async fn resume_recording(&self, group: GroupId) -> Result<(), Cause> {
-        let settings = self.load_change_settings().await?;
+        let settings = match group {
+            // The groups may have a later revision, which it has forgotten.
+            GroupId::CATALOG => self.store_change_settings(|_| ()).await?,
+            _ => self.load_change_settings().await?,
+        };
         if !self.should_record(&settings).await? {
             return Ok(());
         }
         let worker = self.clone();
-        let mut record = Box::pin(async move { worker.record_in(group, settings.retention()).await.map(drop) });
+        let mut record = Box::pin(async move {
+            match group {
+                GroupId::CATALOG => worker.record_everywhere().await.map(drop),
+                _ => worker.record_in(group, settings.retention()).await.map(drop),
+            }
+        });
         self.until(self.now().instant + RESUMING_WAIT, record.as_mut()).await.unwrap_or_else(|| {
             self.spawn(async move { _ = record.await });
             Ok(())
