@@ -173,6 +173,17 @@ impl Definition {
         client.change(&self.database, &command)
     }
 
+    /// As `create_as_it_was`, in one step over another view. False if the router is of 0.3.0, and cannot.
+    pub(crate) fn try_replace_view(&self, client: &mut Client) -> Result<bool> {
+        let mut command = self.creation();
+        command.append(cstr!("checkNesting"), false);
+        command.append(cstr!("replaceView"), true);
+        match client.change(&self.database, &command) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {
         self.indexes
             .iter()

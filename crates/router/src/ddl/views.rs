@@ -39,6 +39,8 @@ pub enum ViewChange {
     /// As `Create`, even if it makes a cycle or too long a chain, as views that are defined at the same moment can,
     /// or if its stages no longer parse. Reading such a view fails.
     Restore,
+    /// As `Restore`, but it takes the place of any view of that name.
+    RestoreOver,
     /// The view must exist.
     Replace,
 }
@@ -46,19 +48,21 @@ pub enum ViewChange {
 impl Operation {
     pub async fn define_view(&mut self, namespace: &str, mut view: View, change: ViewChange) -> Result<()> {
         perform!(self, async {
-            if change == ViewChange::Restore {
+            if matches!(change, ViewChange::Restore | ViewChange::RestoreOver) {
                 return view.check_restored(namespace, self.resources());
             }
             view.check(namespace, self.time(), self.resources())?;
             Ddl::of(&self.worker).check_nesting(namespace, &mut view, change).await
         })?;
         let replace = change == ViewChange::Replace;
+        let may_displace = replace || change == ViewChange::RestoreOver;
         self.change(namespace, async move |worker, namespace| {
             worker.finish_drops_of(database_of(namespace)).await?;
             loop {
                 let route = worker.load_or_vacancy(namespace, IfProvisional::Evict).await?;
                 let entry = route.entry();
-                let is_taken = entry.stage != Stage::Dropped || !replace && entry.view().is_some_and(|it| it != view);
+                let is_taken =
+                    entry.stage != Stage::Dropped || !may_displace && entry.view().is_some_and(|it| it != view);
                 if is_taken {
                     return Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists")));
                 }

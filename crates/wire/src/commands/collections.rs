@@ -20,9 +20,17 @@ use crate::writer::Writer;
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let checks_nesting = call.arguments.optional("checkNesting")?.unwrap_or(true);
+    let replaces_view = !checks_nesting && call.arguments.flag("replaceView")?;
     if let Some(view) = take_view(call)? {
         call.require_for_view(Action::CreateCollection, &namespace, &view)?;
-        let change = if checks_nesting { ViewChange::Create } else { ViewChange::Restore };
+        let change = if checks_nesting {
+            ViewChange::Create
+        } else if replaces_view {
+            call.require_for_view(Action::DropCollection, &namespace, &view)?;
+            ViewChange::RestoreOver
+        } else {
+            ViewChange::Restore
+        };
         return operation.define_view(&namespace, view, change).await;
     }
     let collation = collation(&mut call.arguments)?.unwrap_or_default();

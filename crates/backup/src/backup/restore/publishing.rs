@@ -113,7 +113,9 @@ impl<'a> Publishing<'a> {
         progress.note_opening(self.client, self.plan.manifest.timestamp(), &closed)?;
         for view in &views {
             if replaces {
-                if before.get(view).map_or(Ok(false), |old| old.try_redefine_view(self.client, view))? {
+                if let Some(old) = before.get(view).filter(|old| old.is_view())
+                    && (view.try_replace_view(self.client)? || old.try_redefine_view(self.client, view)?)
+                {
                     continue;
                 }
                 view.drop(self.client)?;
