@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::ZoneRange;
+use waybill_document::KeyPattern;
 
 use crate::client::{ADMIN, Client, code_of, documents};
 use crate::definition::{Definition, UNAUTHORIZED, count_in};
@@ -52,6 +54,15 @@ pub(crate) fn list_zone_ranges(client: &mut Client) -> Result<Vec<(String, RawDo
 fn range_of(tag: &RawDocumentBuf) -> Result<RawDocumentBuf> {
     let (min, max) = (tag.get_document("min")?.to_owned(), tag.get_document("max")?.to_owned());
     Ok(rawdoc! {"min": min, "max": max, "zone": tag.get_str("tag")?})
+}
+
+pub(crate) fn check_zones_fit(shard_key: &bson::Document, ranges: &[RawDocumentBuf]) -> Result<()> {
+    let key = KeyPattern::parse(&RawDocumentBuf::try_from(shard_key)?)?;
+    for range in ranges {
+        let [min, max] = ["min", "max"].map(|name| range.get_document(name).map(|it| it.as_bytes().to_vec().into()));
+        ZoneRange { min: min?, max: max?, zone: String::new() }.extended_to(&key)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn check_zones_have_groups(client: &mut Client, namespace: &str, ranges: &[RawDocumentBuf]) -> Result<()> {

@@ -231,7 +231,7 @@ impl Layout {
 }
 
 impl ZoneRange {
-    fn extended_to(&self, key: &KeyPattern) -> Result<Self> {
+    pub fn extended_to(&self, key: &KeyPattern) -> Result<Self> {
         let (min, max) = (extend(&self.min, key)?, extend(&self.max, key)?);
         if key.encode_bound(trusted(&min))? >= key.encode_bound(trusted(&max))? {
             return Err(Error::new(Code::BadValue, "a zone range's min must be less than its max"));

@@ -14,7 +14,7 @@ use crate::backup::manifest::{Collection, MANIFEST, Manifest, plain};
 use crate::client::Client;
 use crate::definition::{Definition, STAGING};
 use crate::hex;
-use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
+use crate::key_zones::{ZoneRanges, check_zones_fit, check_zones_have_groups, list_zone_ranges};
 
 #[derive(Clone, Copy)]
 pub(super) struct Plan<'a> {
@@ -79,6 +79,13 @@ impl<'a> Plan<'a> {
                     is_placeable,
                     "{namespace} has zones, but no shard key in the backup; drop it to do without them"
                 );
+                if let Some(key) = &collection.definition().shard_key {
+                    check_zones_fit(key, &ranges).with_context(|| {
+                        format!(
+                            "{namespace} has zones that do not suit the backup's shard key; drop it to do without them"
+                        )
+                    })?;
+                }
                 check_zones_have_groups(client, &namespace, &ranges)?;
                 all.insert(namespace, ranges);
             }
