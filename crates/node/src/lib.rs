@@ -357,6 +357,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.membership()
     }
 
+    /// Keep it in the data directory, and give it to later runs as `ReplicaConfig::added_in`.
+    pub fn added_in(&self) -> Option<u32> {
+        self.replica.added_in()
+    }
+
     /// Where to reach each member.
     pub fn addresses(&self) -> Vec<String> {
         self.replica.addresses_to_call()

@@ -16,6 +16,8 @@ pub struct ReplicaConfig {
     pub replaces: Option<String>,
     /// Its data directory was empty when it was first started as this replacement.
     pub began_as_replacement: bool,
+    /// The last `Replica::added_in` of any run on this data directory. The log holds nothing until the gate has been passed.
+    pub added_in: Option<u32>,
     pub place: Place,
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
     pub seed: u64,
@@ -59,6 +61,7 @@ impl ReplicaConfig {
             addresses: (1..=3).map(|member| format!("member-{member}")).collect(),
             replaces: None,
             began_as_replacement: false,
+            added_in: None,
             place: Place::default(),
             seed,
             bootstrap: false,

@@ -124,6 +124,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// The version of the membership that gave this node a vacant place. Its driver keeps that, for `ReplicaConfig::added_in`.
+    pub fn added_in(&self) -> Option<u32> {
+        let seat = self.membership().replacement(self.config.member)?;
+        (self.config.replaces.is_none() && self.config.is_newcomer() && self.is_member()).then_some(seat.since)
+    }
+
+    /// Then that membership either names this node, or has removed it.
+    pub(crate) fn was_added_before(&self, version: u32) -> bool {
+        self.config.replaces.is_none() && self.config.added_in.is_some_and(|added_in| added_in < version)
+    }
+
     fn own_address(&self) -> &str {
         &self.config.addresses[self.config.member.0 as usize - 1]
     }
@@ -158,6 +169,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             } else if !self.replacing.is_applicant && Rule::ShutOutPredecessor.holds() {
                 self.withdraw();
             }
+        }
+        if self.replacing.is_applicant && self.was_added_before(membership.version()) {
+            self.withdraw();
         }
         self.replacing.version = membership.version();
         self.log_mut().set_membership(membership);

@@ -216,6 +216,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::TakeOver { term } => self.handle_take_over(from, term),
             Body::Membership(membership) => self.hear_of_membership(membership),
             Body::Apply(application) => self.handle_application(from, application),
+            Body::Invite(_) if self.was_added_before(message.membership_version) => {}
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),
             Body::Farewell(membership) => self.handle_farewell(from, membership),

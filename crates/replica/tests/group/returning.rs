@@ -310,3 +310,19 @@ fn a_disk_from_before_the_members_changed_catches_up_from_a_log_that_is_whole() 
     group.run_until("it has caught up", |group| group.status(old).applied == group.status(primary).applied);
     assert_eq!(group.status(old).counters.histories_set_aside, 1);
 }
+
+#[test]
+fn a_newcomer_that_was_removed_at_the_gate_does_not_join_again() {
+    let mut group = with_five_places(Group::new(1, |_| {}));
+    let [primary, backups @ ..] = group.roles();
+    cut(&mut group, &[3], &backups);
+    group.start(3);
+    group.run(2000);
+    group.config.added_in = group.replica(3).added_in();
+    group.crash(3);
+    shrink(&mut group);
+    group.heal();
+    group.start(3);
+    group.run(5000);
+    assert!(group.status(primary).members.len() == 3 && group.members[3].replica.is_none());
+}

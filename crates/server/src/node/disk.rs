@@ -16,6 +16,7 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 const VMCLOCK_DEVICE: &str = "/dev/vmclock0";
 const OWNER_PREFIX: &str = "cluster.";
 const REPLACEMENT_PREFIX: &str = "replacement.";
+const ADDED_PREFIX: &str = "added.";
 
 pub(super) struct Disk {
     data_dir: PathBuf,
@@ -111,6 +112,17 @@ impl Disk {
             self.locked_data_dir.sync_all()?;
         }
         Ok(note.try_exists()?)
+    }
+
+    /// The latest that `note_added_in` was given.
+    pub(super) fn added_in(&self) -> std::io::Result<Option<u32>> {
+        let entries: Vec<_> = fs::read_dir(&self.data_dir)?.collect::<Result<_, _>>()?;
+        Ok(entries.iter().filter_map(|it| it.file_name().to_str()?.strip_prefix(ADDED_PREFIX)?.parse().ok()).max())
+    }
+
+    pub(super) fn note_added_in(&self, version: u32) -> std::io::Result<()> {
+        File::create(self.data_dir.join(format!("{ADDED_PREFIX}{version}")))?;
+        self.locked_data_dir.sync_all()
     }
 
     pub(super) fn open_mark(&self, settings: &Settings) -> anyhow::Result<TmpfsMark> {

@@ -46,6 +46,8 @@ pub(super) struct EventLoop {
     pub workers: Workers,
     /// It was started as a replacement, and has not yet said that it has caught up.
     pub is_newcomer: bool,
+    /// As its data directory has it.
+    pub added_in: Option<u32>,
     pub mailbox: Mailbox<Mail>,
     pub inbox: Receiver<Mail>,
     pub log: LogWriter,
@@ -109,6 +111,7 @@ impl EventLoop {
             }
 
             self.core.flush(now)?;
+            self.remember_joining();
             self.place_links(instant);
             self.carry_out_effects();
             while self.report_unsent(now) {
@@ -125,6 +128,15 @@ impl EventLoop {
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
             self.log.note_end_of_turn();
             net::wait(&mut self.poll, &mut events, &deadlines);
+        }
+    }
+
+    fn remember_joining(&mut self) {
+        if let Some(version) = self.core.added_in().filter(|version| Some(*version) > self.added_in) {
+            self.added_in = Some(version);
+            if let Err(error) = self.disk.note_added_in(version) {
+                tracing::warn!(%error, "cannot note that this node has joined; if it is removed, do not start it again");
+            }
         }
     }
 

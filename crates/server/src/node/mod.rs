@@ -85,6 +85,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         check_reachable(address)?;
     }
     core_config.replica.began_as_replacement = config.replaces.is_some() && disk.claim_for_replacement(address)?;
+    let added_in = disk.added_in()?;
+    core_config.replica.added_in = added_in;
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
     let vitals = Vitals::new(&config, control.clone());
@@ -142,6 +144,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         peers,
         pulse,
         is_newcomer,
+        added_in,
         mailbox,
         inbox,
         log,
