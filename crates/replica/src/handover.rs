@@ -109,20 +109,20 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn tend_handover(&mut self) {
-        let Some(leading) = &self.leading else { return };
-        if self.raft.lead_transferee.is_some() && self.now < self.handover.attempt_until {
+        if self.leading.is_none() || self.raft.lead_transferee.is_some() && self.now < self.handover.attempt_until {
             return;
         }
         self.raft.abort_leader_transfer();
         let well = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let well = well.count();
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
-        let answering = || leading.backups.iter().filter(|b| b.is_responsive());
+        let answering = || self.voting_backups().filter(|b| b.is_responsive());
         let are_disks_quick = !answering().any(|b| b.health.disk_slow);
+        let are_prompt = answering().count() > self.peers_needed() && answering().all(|b| b.health.prompt);
         let is_slowest = self.syncer.is_too_slow_to_lead() && are_disks_quick;
         let trial = if self.echoes.are_all_doubtful() { RELIEF_MAX } else { RELIEF_TRIAL };
         self.handover.relieved_at.take_if(|at| self.now >= *at + trial);
-        if answering().count() <= self.peers_needed() || !answering().all(|b| b.health.prompt) {
+        if !are_prompt {
             self.echoes.acquit();
         }
         let is_sluggish = self.echoes.are_all_slow() && are_disks_quick && self.handover.relieved_at.is_none();

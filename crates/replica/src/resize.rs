@@ -98,7 +98,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let added = &others[self.peers.len()..];
         self.peers.extend(added.iter().map(|&member| Peer::new(member, self.random.random())));
-        self.echoes.set_peers(others.iter().copied());
+        self.echoes.set_peers(others.iter().copied().filter(|member| size.votes(*member)));
         if let Some(leading) = &mut self.leading {
             leading.backups.truncate(others.len());
             leading.backups.extend(added.iter().copied().map(Backup::new));

@@ -434,3 +434,21 @@ fn a_primary_that_stalls_in_step_with_its_heartbeat_hands_over() {
         assert_ne!(group.primary(), Some(old), "stalls of {stall_ms} ms");
     }
 }
+
+#[test]
+fn a_newcomer_that_is_dead_or_slow_keeps_no_slow_primary_in_the_lead() {
+    for is_dead in [true, false] {
+        let mut group = crate::five::with_five_places(busy_group(1));
+        group.start(3);
+        group.run(3000);
+        let [old, ..] = group.roles();
+        group.members[3].delay_ms = 75;
+        if is_dead {
+            group.crash(3);
+        }
+        group.run(3000);
+        group.members[old].delay_ms = 75;
+        group.run(4000);
+        assert!(group.primary().is_some_and(|new| new != old), "dead: {is_dead}");
+    }
+}
