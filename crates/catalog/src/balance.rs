@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bson::RawBsonRef;
-use waybill_document::{Result, trusted};
+use waybill_document::{KeyPattern, Result, trusted};
 use waybill_protocol::{Document, GroupId, KeySpan, Sample};
 
 use crate::layout::{bound, place_of};
@@ -189,12 +189,31 @@ impl Layout {
         let Some(key) = self.pattern()?.filter(Self::begins_with_hash) else { return Ok(Vec::new()) };
         let starts = self.starts(&key)?;
         let sample = |step: i128| {
-            let hash = i128::from(i64::MIN) + ((2 * step + 1) << 63) / HASHES_SAMPLED;
-            let bound = bound(&key, RawBsonRef::Int64(hash as i64), RawBsonRef::MinKey)?;
+            let bound = sampled_hash(&key, step)?;
             let owner = self.ranges[place_of(&starts, &key.encode_bound(trusted(&bound))?)].group;
             Ok((owner, Sample { bound, bytes: 1 }))
         };
         (0..HASHES_SAMPLED).map(sample).collect()
+    }
+
+    /// How many of those each group has, at a cost that goes by the ranges.
+    pub fn count_expected_samples(&self) -> Result<BTreeMap<GroupId, u64>> {
+        let mut counts = BTreeMap::new();
+        let Some(key) = self.pattern()?.filter(Self::begins_with_hash) else { return Ok(counts) };
+        let starts = self.starts(&key)?;
+        let place_at =
+            |step| -> Result<_> { Ok(place_of(&starts, &key.encode_bound(trusted(&sampled_hash(&key, step)?))?)) };
+        let mut first = 0;
+        while first < HASHES_SAMPLED {
+            let (place, mut last, mut end) = (place_at(first)?, first, HASHES_SAMPLED);
+            while last + 1 < end {
+                let middle = last.midpoint(end);
+                if place_at(middle)? == place { last = middle } else { end = middle }
+            }
+            *counts.entry(self.ranges[place].group).or_default() += (end - first) as u64;
+            first = end;
+        }
+        Ok(counts)
     }
 
     fn weigh(&self, samples: &[Sample]) -> Result<Weights> {
@@ -204,6 +223,11 @@ impl Layout {
         }
         Ok(Weights(weights))
     }
+}
+
+fn sampled_hash(key: &KeyPattern, step: i128) -> Result<Document> {
+    let hash = i128::from(i64::MIN) + ((2 * step + 1) << 63) / HASHES_SAMPLED;
+    bound(key, RawBsonRef::Int64(hash as i64), RawBsonRef::MinKey)
 }
 
 impl Weights {
@@ -258,5 +282,19 @@ mod tests {
             assert!(moves <= 25, "{moves} moves to {groups} groups");
             assert!(entry.layout.receipt_groups.iter().all(|group| entry.layout.groups().contains(group)));
         }
+    }
+
+    #[test]
+    fn expected_samples_are_counted_without_being_made() {
+        let key = Layout::parse_shard_key(&rawdoc! { "_id": "hashed" }).unwrap();
+        let layout = Layout::sharded(&key, GroupId(0), &[0, 1, 2].map(GroupId)).unwrap();
+        // One range begins at a sample, and the next holds none.
+        let points =
+            [1_i64 << 51, (1 << 51) + 1, (1 << 51) + 2].map(|hash| rawdoc! { "_id": hash }.into_bytes().into());
+        let mut layout = layout.split(&points).unwrap();
+        layout.ranges.iter_mut().zip(0..).for_each(|(range, place)| range.group = GroupId(place % 5));
+        let mut made = BTreeMap::new();
+        layout.expected_samples().unwrap().iter().for_each(|(owner, _)| *made.entry(*owner).or_default() += 1);
+        assert_eq!(layout.count_expected_samples().unwrap(), made);
     }
 }

@@ -171,8 +171,9 @@ impl Rounds {
                 self.start(Subject::Group(id), async move |this| this.worker.finish_removal(id).await);
             }
         }
-        let (staying, mut waiting) = (census.staying(), Vec::new());
+        let (staying, mut waiting, mut pacer) = (census.staying(), Vec::new(), worker.pacer());
         for (place, entry) in census.entries.iter().enumerate() {
+            pacer.pause_if_due().await;
             let subject = Subject::Collection(entry.id);
             // No range is handed over during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift, ZonePart};
+use waybill_catalog::{CollectionEntry, Cut, Layout, RangeChoice, Shift, ZonePart};
 use waybill_protocol::{GroupId, Instant, Sample};
 
 use super::Balancer;
@@ -51,21 +51,24 @@ impl Outlook {
             Some(_) if is_small && !entry.layout.is_ranged() => Measure::Hashes,
             Some(_) => Measure::Bytes,
         };
-        let mut samples = BTreeMap::<_, Vec<_>>::new();
-        if measure == Measure::Hashes {
-            let ahead = entry.moves.running.iter().try_fold(entry.layout.clone(), |layout, it| layout.after(it))?;
-            ahead.expected_samples()?.into_iter().for_each(|(owner, it)| samples.entry(owner).or_default().push(it));
-        }
+        // Every round makes an outlook of every collection in a draining group, so the samples wait for `cut`.
+        let shares =
+            if measure == Measure::Hashes { layout_ahead(entry)?.count_expected_samples()? } else { BTreeMap::new() };
         let weigh = |group| match measure {
-            Measure::Hashes => (group, samples.get(&group).map_or(0, |samples| samples.len() as u64)),
+            Measure::Hashes => (group, shares.get(&group).copied().unwrap_or(0)),
             Measure::Whole | Measure::Bytes => (group, bytes(group)),
         };
         let mut leaving = Vec::new();
         for group in owners.into_iter().filter(|group| !staying.contains(group)) {
             leaving.extend((!entry.runs_of(group)?.is_empty()).then(|| weigh(group)));
         }
-        let mut outlook =
-            Self { staying: staying.iter().copied().map(weigh).collect(), leaving, measure, part: None, samples };
+        let mut outlook = Self {
+            staying: staying.iter().copied().map(weigh).collect(),
+            leaving,
+            measure,
+            part: None,
+            samples: BTreeMap::new(),
+        };
         for running in entry.moves.running.iter().filter(|_| measure != Measure::Hashes) {
             outlook.transfer(running.donor, running.recipient, running.bytes);
         }
@@ -121,6 +124,10 @@ impl Outlook {
         let (runs, held) = (entry.runs_within(shift.donor, self.part.as_ref())?, self.size_of(shift.donor));
         if self.measure == Measure::Whole {
             return Ok(runs.first().map(|_| Cut { range: RangeChoice::Everything, bytes: held }));
+        } else if self.measure == Measure::Hashes && self.samples.is_empty() {
+            for (owner, sample) in layout_ahead(entry)?.expected_samples()? {
+                self.samples.entry(owner).or_default().push(sample);
+            }
         } else if self.measure == Measure::Bytes && !self.samples.contains_key(&shift.donor) {
             let enough = shift.bytes.map_or(u64::MAX, |wanted| wanted.saturating_mul(2).max(SURVEY_BYTES_MIN));
             // The start of a run may be one large key.
@@ -163,4 +170,8 @@ impl Outlook {
             }
         }
     }
+}
+
+fn layout_ahead(entry: &CollectionEntry) -> Result<Layout, Cause> {
+    entry.moves.running.iter().try_fold(entry.layout.clone(), |layout, running| layout.after(running))
 }
