@@ -112,13 +112,16 @@ impl Changes {
         loop {
             let mut next = self.load_change_settings().await?;
             let filter = rawdoc! { "_id": ID, "revision": next.revision };
+            let consumers = next.consumers.len();
             alter(&mut next);
             next.check()?;
+            // History may be what has filled the catalog's disks, and only a new consumer makes this document grow.
+            let worker = if next.consumers.len() > consumers { self.clone() } else { Self::of(&self.with_reserve()) };
             // Not a count: a catalog whose old disk was vouched for would give numbers again, and the groups would ignore those.
             let revision = self.tick().0.max(next.revision.cast_unsigned() + 1).cast_signed();
             let is_stored = match std::mem::replace(&mut next.revision, revision) {
-                0 => self.insert_in_catalog(Settings, next.to_document()).await?,
-                _ => self.replace_in_catalog(Settings, filter, next.to_document()).await?,
+                0 => worker.insert_in_catalog(Settings, next.to_document()).await?,
+                _ => worker.replace_in_catalog(Settings, filter, next.to_document()).await?,
             };
             if is_stored {
                 return Ok(next);
