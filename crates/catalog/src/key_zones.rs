@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bson::raw::CStr;
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Filter, KeyPattern, KeyRange, MetaField, Result, trusted};
-use waybill_protocol::{Document, GroupId, GroupIncarnation, KeySpan, Rule};
+use waybill_document::{Code, Error, Filter, KeyPattern, KeyRange, MetaField, Result, field, trusted};
+use waybill_protocol::{ChangeRecord, CollectionId, Document, GroupId, GroupIncarnation, KeySpan, Rule};
 
-use crate::fields::{owned, shared};
+use crate::fields::{list, number, owned, shared};
 use crate::layout::bound;
 use crate::{CollectionEntry, GroupEntry, Layout, Move, Stage, Standing};
 
@@ -49,9 +49,22 @@ pub struct ZoneMap {
 
 impl ZoneMap {
     pub fn of(entry: &CollectionEntry) -> Result<Self> {
-        let shard_key = entry.layout.pattern()?.filter(|_| entry.is_zoned());
-        let spans = shard_key.as_ref().map_or(Ok(Vec::new()), |key| spans_of(&entry.zone_ranges, key))?;
-        let names = entry.zone_ranges.iter().map(|range| range.zone.clone());
+        Self::new(entry.layout.pattern()?, &entry.zone_ranges)
+    }
+
+    /// Of the collection, if any, that this change to the catalog has taken a name from. Format 30 did not record it.
+    pub fn ended_by(change: &ChangeRecord) -> Result<Option<(CollectionId, Self)>> {
+        let last = change.before.filter(|_| change.collection == CollectionId::COLLECTIONS).map(trusted);
+        let Some(last) = last.filter(|outline| field(outline, "zoneRanges").is_some()) else { return Ok(None) };
+        let shard_key = last.get_document("shardKey").ok().map(KeyPattern::parse).transpose()?;
+        let map = Self::new(shard_key, &list(last, "zoneRanges", ZoneRange::from_value)?)?;
+        Ok(Some((CollectionId(number(last, "id")?), map)))
+    }
+
+    fn new(shard_key: Option<KeyPattern>, ranges: &[ZoneRange]) -> Result<Self> {
+        let shard_key = shard_key.filter(|_| !ranges.is_empty());
+        let spans = shard_key.as_ref().map_or(Ok(Vec::new()), |key| spans_of(ranges, key))?;
+        let names = ranges.iter().map(|range| range.zone.clone());
         Ok(Self { shard_key, zones: spans.into_iter().zip(names).collect() })
     }
 
@@ -170,12 +183,9 @@ impl CollectionEntry {
         let Stage::Relocating(mut relocation) = self.stage.clone() else { return Ok(self) };
         let layout = &mut relocation.layout;
         let zone_ranges = self.zone_ranges_by(&layout.required_pattern()?)?;
-        for (place, (_, zone)) in layout.zones_by_place(&zone_ranges)?.into_iter().enumerate() {
-            let takers = takers(groups, zone);
-            if let Some(zone) = zone.filter(|_| !takers.contains(&layout.ranges[place].group)) {
-                let empty = || Error::new(Code::ZoneNotFound, format!("zone {zone} has no group that takes data"));
-                layout.ranges[place].group = takers[place.checked_rem(takers.len()).ok_or_else(empty)?];
-            }
+        for home in layout.homes_of_misplaced(&zone_ranges, groups)? {
+            let (place, group) = home?;
+            layout.ranges[place].group = group;
         }
         layout.receipt_groups = layout.groups();
         self.stage = Stage::Relocating(relocation);
@@ -214,6 +224,23 @@ impl Layout {
         let present: BTreeSet<_> = self.ranges.iter().map(|range| &range.min).chain([&greatest]).collect();
         let bounds = zone_ranges.iter().flat_map(|range| [&range.min, &range.max]);
         self.split(&bounds.filter(|bound| !present.contains(bound)).cloned().collect::<Vec<_>>())
+    }
+
+    /// The place of each range that is outside its key zone, and a group for it, if that zone has any.
+    pub fn homes_of_misplaced(
+        &self,
+        zone_ranges: &[ZoneRange],
+        groups: &[GroupEntry],
+    ) -> Result<Vec<Result<(usize, GroupId)>>> {
+        let mut homes = Vec::new();
+        for (place, (_, zone)) in self.zones_by_place(zone_ranges)?.into_iter().enumerate() {
+            let takers = takers(groups, zone);
+            if let Some(zone) = zone.filter(|_| !takers.contains(&self.ranges[place].group)) {
+                let empty = || Error::new(Code::ZoneNotFound, format!("zone {zone} has no group that takes data"));
+                homes.push(place.checked_rem(takers.len()).map(|turn| (place, takers[turn])).ok_or_else(empty));
+            }
+        }
+        Ok(homes)
     }
 
     /// Each range's keys and key zone. Empty if no zone range has effect.

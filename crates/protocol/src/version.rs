@@ -38,6 +38,8 @@ impl VersionGate {
     pub const LARGE_SHAPES: Self = Self(31);
     /// A view's entry says which of its view holders had been vouched for already.
     pub const VIEW_HOLDER_ERAS: Self = Self(31);
+    /// A row says how much of a group's history it took over from removed groups.
+    pub const INHERITANCES: Self = Self(31);
     /// A row lists the capped collections that have evictions to come.
     pub const OVERFULL: Self = Self(31);
     /// A capped document's position may take it past the limit on size.

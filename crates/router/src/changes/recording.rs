@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use futures::stream::{FuturesUnordered, StreamExt};
-use waybill_catalog::{ZoneHeirs, ZoneMap};
-use waybill_document::{Code, trusted};
+use waybill_catalog::{GroupEntry, ZoneHeirs, ZoneMap};
+use waybill_document::{Code, is_well_formed, trusted};
 use waybill_protocol::{
-    ChangeHistory, ChangeRecord, ChangeRetention, ChangesRead, CollectionId, Document, GroupId, Position, Recording,
-    Rule, Timestamp, decode, request,
+    ChangeHistory, ChangePage, ChangeRecord, ChangeRetention, ChangesRead, CollectionId, Document, GroupId, Position,
+    Recording, Rule, Timestamp, decode, request,
 };
 
 use super::{ChangeSettings, Changes};
@@ -143,7 +143,7 @@ impl Changes {
         let task = (self.group_incarnations().of(closed), heirs.outline());
         let mut bookmark = Bookmark::new(self, closed, "changes", &task);
         let mut from = Position::default();
-        let maps = if heirs.zones().is_empty() { BTreeMap::new() } else { self.zone_maps().await? };
+        let maps = if heirs.zones().is_empty() { BTreeMap::new() } else { self.zone_maps(heirs).await? };
         while from.time <= through {
             let read = request::ReadChanges {
                 from: from.clone(),
@@ -151,16 +151,7 @@ impl Changes {
                 scopes: scopes.clone(),
                 bytes_max: COPIED_PAGE_BYTES,
             };
-            let (rows, next, mut complete_from) = match self.call(closed, read, None).await? {
-                ChangesRead::Page(page) => (page.rows, page.next, Timestamp::ZERO),
-                ChangesRead::Gone(time) => {
-                    let next = time.map_or(Position::end_of(through), Position::start_of);
-                    (Vec::new(), next.clone(), next.time)
-                }
-            };
-            if next <= from {
-                return Err(unexpected_reply());
-            }
+            let (ChangePage { rows, next }, mut complete_from) = self.read_past_gaps(closed, read).await?;
             let mut shares = BTreeMap::<_, Vec<_>>::new();
             for (position, row) in rows {
                 shares.entry(heir_of(&row, heirs, &maps)?).or_default().push((position, row));
@@ -174,17 +165,66 @@ impl Changes {
             }
             shares.entry(Some(GroupId::CATALOG)).or_default();
             for (heir, rows) in shares.into_iter().filter_map(|(heir, rows)| Some((heir?, rows))) {
-                self.call(heir, request::AdoptChanges { rows, complete_from }, None).await?;
+                let adopted = self.call(heir, request::AdoptChanges { rows, complete_from }, None).await;
+                adopted.map_err(|cause| if cause.code == Code::OutOfDiskSpace { no_room_in(heir) } else { cause })?;
             }
             from = bookmark.reach(next).await;
         }
         Ok(())
     }
 
-    async fn zone_maps(&self) -> Result<BTreeMap<CollectionId, ZoneMap>, Cause> {
+    async fn zone_maps(&self, heirs: &ZoneHeirs) -> Result<BTreeMap<CollectionId, ZoneMap>, Cause> {
         let entries = self.read_entries_at(None, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
-        entries.iter().map(|entry| Ok((entry.id, ZoneMap::of(entry)?))).collect()
+        // A group that is in all the zones may take any dropped collection's changes.
+        let mut maps =
+            if heirs.in_all(heirs.zones()).is_some() { BTreeMap::new() } else { self.past_zone_maps().await? };
+        for entry in &entries {
+            maps.insert(entry.id, ZoneMap::of(entry)?);
+        }
+        Ok(maps)
     }
+
+    /// Of the collections whose drops are in the catalog's history.
+    async fn past_zone_maps(&self) -> Result<BTreeMap<CollectionId, ZoneMap>, Cause> {
+        let (through, mut from, mut maps) = (self.tick(), Position::default(), BTreeMap::new());
+        while from.time <= through {
+            let read = request::ReadChanges { from, through, scopes: BTreeSet::new(), bytes_max: COPIED_PAGE_BYTES };
+            let (page, _) = self.read_past_gaps(GroupId::CATALOG, read).await?;
+            for (_, row) in &page.rows {
+                let change: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+                if change.before.is_some_and(is_well_formed) {
+                    maps.extend(ZoneMap::ended_by(&change)?);
+                }
+            }
+            from = page.next;
+        }
+        Ok(maps)
+    }
+
+    /// Where the changes have gone, it gives an empty page, and the time at which they go on.
+    async fn read_past_gaps(
+        &self,
+        group: GroupId,
+        read: request::ReadChanges,
+    ) -> Result<(ChangePage, Timestamp), Cause> {
+        let (from, through) = (read.from.clone(), read.through);
+        let (page, complete_from) = match self.call(group, read, None).await? {
+            ChangesRead::Page(page) => (page, Timestamp::ZERO),
+            ChangesRead::Gone(time) => {
+                let next = time.map_or(Position::end_of(through), Position::start_of);
+                (ChangePage { rows: Vec::new(), next: next.clone() }, next.time)
+            }
+        };
+        if page.next <= from { Err(unexpected_reply()) } else { Ok((page, complete_from)) }
+    }
+}
+
+fn no_room_in(heir: GroupId) -> Cause {
+    let message = format!(
+        "group {} has too little room for the history of changes, which needs 256 MiB of disk beyond disk_reserve_mib",
+        GroupEntry::name_of(heir)
+    );
+    Cause::new(Code::OutOfDiskSpace, message)
 }
 
 fn heir_of(
@@ -199,7 +239,7 @@ fn heir_of(
     if change.collection.is_system() {
         return Ok(Some(GroupId::CATALOG));
     }
-    // A collection that has been dropped may have had any zone.
+    // A collection that format 30 dropped may have had any zone.
     let Some(map) = maps.get(&change.collection) else { return Ok(heirs.in_all(heirs.zones())) };
     let mut zones = map.zones_of(trusted(change.document_key));
     zones.retain(|zone| heirs.zones().contains(*zone));

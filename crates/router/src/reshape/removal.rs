@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-use bson::rawdoc;
+use bson::{RawBson, rawdoc};
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection, ZoneHeirs};
-use waybill_document::Code;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, request};
 
 use super::Balancer;
 use super::census::Census;
 use super::progress::time_to_move;
-use crate::error::{Cause, Result};
+use crate::error::{Cause, Result, is_outage};
 use crate::operation::Operation;
 use crate::routing::Bookmark;
 
@@ -73,7 +73,12 @@ impl Operation {
 }
 
 impl Census {
-    fn obstacle_to_removing(&self, group: GroupId, balancer_is_stopped: bool) -> Option<String> {
+    fn obstacle_to_removing(
+        &self,
+        group: GroupId,
+        balancer_is_stopped: bool,
+        failure: Option<String>,
+    ) -> Option<String> {
         let mut held = self.entries.iter().filter(|entry| entry.layout.groups().contains(&group)).peekable();
         if held.peek().is_some() && balancer_is_stopped {
             return Some("the balancer is stopped, so nothing will move until balancerStart".into());
@@ -81,6 +86,9 @@ impl Census {
         let mut members = self.groups.iter().filter(|other| !other.joining && other.standing != Standing::Removed);
         if let Some(silent) = members.find(|other| !self.holdings.has_answered(other.id)) {
             return Some(format!("group {} does not answer, and the removal needs it", GroupEntry::name_of(silent.id)));
+        }
+        if let Some(failure) = failure.filter(|_| held.peek().is_none()) {
+            return Some(format!("the group is empty, but the last try to remove it failed: {failure}"));
         }
         if self.groups.iter().any(|other| other.id == group && other.standing == Standing::Closing) {
             let heirs = ZoneHeirs::of(group, &self.groups);
@@ -91,7 +99,7 @@ impl Census {
                      addShardToZone, or it waits until its writes can no longer be retried, and for any holdChanges on them"
                 ));
             }
-            return Some("the group is empty, and is waiting for its last transactions and cursors to end".into());
+            return Some("the group is empty, and is waiting for its last transactions and cursors to end, or handing over its records".into());
         }
         held.find_map(|entry| {
             let namespace = &entry.namespace;
@@ -131,7 +139,7 @@ impl Balancer {
                 return Err(Cause::new(Code::IllegalOperation, message));
             };
             let active = rawdoc! { "standing": Standing::Active.name() };
-            let drain = rawdoc! { "$set": { "standing": Standing::Draining.name() } };
+            let drain = rawdoc! { "$set": { "standing": Standing::Draining.name(), "failure": null } };
             if self.leave_if_other_stays(group, staying.id, &active, drain).await? {
                 return Ok(RemovalState::Started);
             }
@@ -169,7 +177,7 @@ impl Balancer {
             unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
             bytes,
             time_left: time_to_move(bytes, census.holdings.steady_pace(Some(group))),
-            obstacle: census.obstacle_to_removing(group, settings.stopped),
+            obstacle: census.obstacle_to_removing(group, settings.stopped, self.failure_to_remove(group).await?),
         })
     }
 
@@ -200,6 +208,26 @@ impl Balancer {
 
     /// For a group that seems to own nothing. It may be repeated, by any router, from any point.
     pub(super) async fn finish_removal(&self, group: GroupId) -> Result<(), Cause> {
+        let Err(cause) = self.close_and_remove(group).await else { return Ok(()) };
+        // `obstacle_to_removing` sees for itself a group that is silent, and a zone with no heir.
+        let is_evident = is_outage(cause.code) || cause.code == Code::ConflictingOperationInProgress;
+        let failure = (!is_evident).then(|| format!("{:.FAILURE_CHARS_MAX$}", cause.message));
+        if self.failure_to_remove(group).await? != failure {
+            let update = rawdoc! { "$set": { "failure": failure.map_or(RawBson::Null, RawBson::String) } };
+            self.with_reserve()
+                .replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }, update)
+                .await?;
+        }
+        Err(cause)
+    }
+
+    /// As `finish_removal` left it, on whichever router.
+    async fn failure_to_remove(&self, group: GroupId) -> Result<Option<String>, Cause> {
+        let found = self.read_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }).await?;
+        Ok(found.first().and_then(|listed| trusted(listed).get_str("failure").ok()).map(str::to_owned))
+    }
+
+    async fn close_and_remove(&self, group: GroupId) -> Result<(), Cause> {
         if self.standing(group).await? != Standing::Closing {
             self.sleep(SETTLING_TIME).await;
             self.change_standing(group, Standing::Draining, Standing::Closing).await?;

@@ -257,6 +257,10 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_room(bytes);
     }
 
+    pub(crate) fn set_spare(&mut self, id: GroupId, bytes: u64) {
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_spare(bytes);
+    }
+
     /// Not even in the reserve.
     pub(crate) fn set_no_room(&mut self, id: GroupId) {
         self.set_room(id, 0);

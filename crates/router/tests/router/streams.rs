@@ -46,11 +46,11 @@ fn summary(events: &[Document]) -> Vec<String> {
 }
 
 impl Cluster {
-    fn open_stream(&mut self) -> ResumeToken {
+    pub(crate) fn open_stream(&mut self) -> ResumeToken {
         token(&self.run(0, start("freight", StreamStart::Now)).unwrap().resume_token.unwrap())
     }
 
-    fn events_after(&mut self, router: usize, token: &ResumeToken) -> Result<Vec<Document>> {
+    pub(crate) fn events_after(&mut self, router: usize, token: &ResumeToken) -> Result<Vec<Document>> {
         let batch = self.run(router, start("freight", StreamStart::ResumeAfter(token.clone())))?;
         self.run(router, async |client| drain(client, batch).await)
     }
@@ -69,7 +69,7 @@ impl Cluster {
         self.commit(0, id(1), Some(token)).unwrap();
     }
 
-    fn remove_wholly(&mut self, name: &'static str) {
+    pub(crate) fn remove_wholly(&mut self, name: &'static str) {
         let remove = async move |client: Client| client.begin().await?.remove_group(name).await;
         while self.run(0, remove).unwrap().state != RemovalState::Completed {
             self.pass(500);
@@ -577,4 +577,62 @@ fn a_users_filtered_stream_drops_an_event_without_a_copy_of_its_own() {
         meter.read()
     });
     assert!(users < anonymous + anonymous / 10, "{users} against {anonymous}");
+}
+
+fn hold_for(cluster: &mut Cluster, consumer: &'static str) -> Result<ResumeToken> {
+    cluster.run(0, async move |client| client.begin().await?.hold_changes(consumer, StreamStart::Now).await)
+}
+
+/// Leaves 600 KiB of history in the group, and no document.
+fn make_history_in(cluster: &mut Cluster, group: &'static str) {
+    let fill = async move |client: Client| {
+        client.begin().await?.create_collection(STOCK).await?;
+        client.begin().await?.move_range(STOCK, RangeChoice::Everything, group).await?;
+        let scans = (0..30).map(|id| insert(rawdoc! { "_id": id, "image": "x".repeat(20 << 10) }));
+        client.begin().await?.write(STOCK, scans.collect(), true).await?;
+        client.begin().await?.drop_collection(STOCK).await
+    };
+    cluster.run(1, fill).unwrap();
+}
+
+#[test]
+fn each_removed_group_keeps_its_own_allowance_of_history() {
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(100)));
+    let limit = async |client: Client| client.begin().await?.configure_change_streams(|it| it.retention_mib = 1).await;
+    cluster.run(0, limit).unwrap();
+    let held = hold_for(&mut cluster, "billing").unwrap();
+    for group in ["g1", "g2"] {
+        make_history_in(&mut cluster, group);
+        cluster.remove_wholly(group);
+    }
+    cluster.elect(GroupId::CATALOG);
+    cluster.pass(5000);
+    assert_eq!(cluster.events_after(1, &held).unwrap().len(), 62);
+}
+
+#[test]
+fn a_removal_says_that_it_waits_for_room_for_the_history() {
+    let mut cluster = Cluster::with_balancer(2, Some(Duration::from_millis(100)));
+    cluster.open_stream();
+    make_history_in(&mut cluster, "g1");
+    cluster.set_spare(GroupId::CATALOG, 100 << 20);
+    let remove = async |client: Client| client.begin().await?.remove_group("g1").await;
+    cluster.run(1, remove).unwrap();
+    cluster.pass(30_000);
+    let note = cluster.run(2, remove).unwrap().obstacle.unwrap();
+    assert!(note.contains("group catalog has too little room"), "{note}");
+    cluster.set_spare(GroupId::CATALOG, 1 << 30);
+    cluster.remove_wholly("g1");
+}
+
+#[test]
+fn a_full_catalog_lets_history_go_but_takes_no_new_consumer() {
+    let mut cluster = Cluster::with_stock();
+    hold_for(&mut cluster, "billing").unwrap();
+    cluster.set_disk_full(GroupId::CATALOG, true);
+    assert_eq!(hold_for(&mut cluster, "audit").unwrap_err().cause.code, Code::OutOfDiskSpace);
+    hold_for(&mut cluster, "billing").unwrap();
+    let release =
+        async |client: Client| client.begin().await?.configure_change_streams(|it| it.consumers.clear()).await;
+    cluster.run(0, release).unwrap();
 }

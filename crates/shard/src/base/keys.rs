@@ -10,6 +10,7 @@
 //!            D                                        how far back the changes go
 //!            D, 0                                     the names that prepared changes will need
 //!            D, 1, collection                         a provisional collection whose creation is to be recorded
+//!            D, 3                                     how much of the history came from removed groups
 //!            N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
 //!            O                                        the capped collections that have evictions to come; see `overfull`
@@ -70,6 +71,7 @@ pub(crate) const CHANGE_HISTORY: &[u8] = b"D";
 pub(crate) const DEPARTED: &[u8] = b"D\0";
 pub(crate) const OVERFULL: &[u8] = b"O";
 pub(crate) const CREATIONS: [&[u8]; 2] = [b"D\x01", b"D\x02"];
+pub(crate) const INHERITANCE: &[u8] = b"D\x03";
 pub(crate) const VERSION: &[u8] = b"V";
 #[cfg(feature = "next-format")]
 pub(crate) const SURVEYS: &[u8] = b"V\0";

@@ -10,8 +10,8 @@ use waybill_storage::Store;
 
 use crate::base::halt::{Result, disk_full};
 use crate::base::wait::{Progress, Wait};
-use crate::data::Data;
 use crate::data::changes::{Changes, SPARE_BYTES_MIN};
+use crate::data::{Data, version};
 use crate::env::Env;
 use crate::log::Log;
 use crate::log::safety::Safety;
@@ -50,13 +50,14 @@ pub(super) fn serve_changes(
             let safety = if Rule::ReplicateChanges.holds() { Safety::Seen } else { Safety::Now };
             (Reply::Changes(ChangesRead::Page(page)), safety)
         }
-        ChangesRequest::AdoptChanges(request::AdoptChanges { rows, complete_from }) => {
+        ChangesRequest::AdoptChanges(adopt) => {
             // A removed group's history must not fill the catalog's disks. The removal waits instead.
-            if !rows.is_empty() && env.spare_bytes() < SPARE_BYTES_MIN {
+            if !adopt.rows.is_empty() && env.spare_bytes() < SPARE_BYTES_MIN {
                 return Err(disk_full());
             }
-            data.changes_mut().adopt(env, log, rows, *complete_from);
-            env.charge(rows.len());
+            let version = version::of_group(log.view(cached))?;
+            data.changes_mut().adopt(env, log, adopt, version);
+            env.charge(adopt.rows.len());
             (Reply::Done, Safety::Fresh)
         }
     })

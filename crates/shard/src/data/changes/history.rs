@@ -29,6 +29,7 @@ const BYTES_PER_SPARE_BYTE: u64 = 4;
 
 pub(super) struct History {
     row: HistoryRow,
+    inheritance: Option<Inheritance>,
     aged_at: Instant,
     /// `row.age` and `row.open_bytes` as they were last logged.
     saved: Option<(Duration, u64)>,
@@ -57,11 +58,19 @@ struct ChangeSegment {
     ended_at: Duration,
 }
 
+/// What was adopted from removed groups. Each had a limit of its own, so this is allowed on top of `retention.bytes_max`.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Inheritance {
+    /// None of its rows is later.
+    through: Timestamp,
+    bytes: u64,
+}
+
 impl History {
     pub(super) fn new(env: &Env, retention: ChangeRetention) -> Self {
         let (complete_from, age, read_at, segments, open_bytes) = Default::default();
         let row = HistoryRow { retention, complete_from, term: env.term(), age, read_at, segments, open_bytes };
-        Self { row, aged_at: env.now().instant, saved: None }
+        Self { row, inheritance: None, aged_at: env.now().instant, saved: None }
     }
 
     pub(super) fn load(env: &Env, store: &dyn Store) -> Result<Option<Self>, StoreError> {
@@ -71,7 +80,8 @@ impl History {
         if env.term().was_vouched_since(row.term) {
             row.complete_from = None;
         }
-        Ok(Some(Self { saved: Some((row.age, row.open_bytes)), row, aged_at: env.now().instant }))
+        let inheritance = store.get(Table::Records, keys::INHERITANCE)?.as_deref().map(decode_row).transpose()?;
+        Ok(Some(Self { saved: Some((row.age, row.open_bytes)), row, inheritance, aged_at: env.now().instant }))
     }
 
     pub(super) fn extent(&self) -> Option<ChangeHistory> {
@@ -117,6 +127,30 @@ impl History {
         }
     }
 
+    pub(super) fn allow_for_adopted(&mut self, log: &mut Log, through: Timestamp, bytes: u64) {
+        let earlier = self.inheritance.unwrap_or_default();
+        self.set_inheritance(
+            log,
+            Some(Inheritance { through: through.max(earlier.through), bytes: earlier.bytes + bytes }),
+        );
+    }
+
+    /// Segments do not say whose rows they have, so the allowance shrinks only once it covers all that may be inherited.
+    fn shrink_inheritance(&mut self, log: &mut Log) {
+        let Some(Inheritance { through, bytes }) = self.inheritance else { return };
+        let left = self.row.segments.iter().filter(|it| it.through <= through).map(|it| it.bytes).sum();
+        self.set_inheritance(log, (left > 0).then_some(Inheritance { through, bytes: bytes.min(left) }));
+    }
+
+    fn set_inheritance(&mut self, log: &mut Log, inheritance: Option<Inheritance>) {
+        match inheritance {
+            _ if inheritance == self.inheritance => {}
+            Some(inheritance) => log.append_record(keys::INHERITANCE, &inheritance),
+            None => log.append(Mutation::Delete { table: Table::Records, key: keys::INHERITANCE }),
+        }
+        self.inheritance = inheritance;
+    }
+
     /// False once recording has stopped, and all its rows are gone.
     pub(super) fn upkeep(&mut self, env: &Env, log: &mut Log) -> bool {
         self.row.age += env.now().instant - std::mem::replace(&mut self.aged_at, env.now().instant);
@@ -126,6 +160,7 @@ impl History {
         if is_unread && !retention.is_always_on && retention.held_from.is_none() {
             remove_before(log, keys::CHANGES[1]);
             log.append(Mutation::Delete { table: Table::Records, key: keys::CHANGE_HISTORY });
+            self.set_inheritance(log, None);
             return false;
         }
         let open_for = age - self.row.segments.back().map_or(Duration::ZERO, |last| last.ended_at);
@@ -141,6 +176,7 @@ impl History {
             let end = Position::end_of(through);
             remove_before(log, &keys::change(&end));
             self.row.complete_from = self.row.complete_from.map(|from| from.max(end.time));
+            self.shrink_inheritance(log);
             self.save(env, log);
         } else if ends_segment || self.saved.is_none_or(is_unsaved) {
             self.save(env, log);
@@ -154,10 +190,11 @@ impl History {
         let affordable = env.spare_bytes().saturating_sub(SPARE_BYTES_MIN).saturating_mul(BYTES_PER_SPARE_BYTE);
         let (HistoryRow { retention, age, .. }, mut bytes, mut through) = (&self.row, self.bytes(), None);
         let (retention, age) = (*retention, *age);
+        let bytes_max = retention.bytes_max.saturating_add(self.inheritance.map_or(0, |it| it.bytes));
         while let Some(oldest) = self.row.segments.front() {
             let is_held = retention.held_from.is_some_and(|from| from <= oldest.through);
             let has_room = bytes - oldest.bytes < affordable.max(LATEST_BYTES);
-            if bytes <= retention.bytes_max && (is_held || has_room && age - oldest.ended_at < retention.age_max) {
+            if bytes <= bytes_max && (is_held || has_room && age - oldest.ended_at < retention.age_max) {
                 break;
             }
             (bytes, through) = (bytes - oldest.bytes, through.max(Some(oldest.through)));

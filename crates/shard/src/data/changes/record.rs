@@ -142,7 +142,7 @@ impl Data {
             env.counters_mut().changes_recorded += 1;
         };
         if collection.is_system() {
-            let [before, after] = [before, after].map(|side| catalog::outline(collection, side?));
+            let [before, after] = catalog::outlines(collection, before, after);
             if before != after {
                 put(ChangeKind::Replace, either, None, before.as_deref(), after.as_deref());
             }
