@@ -62,8 +62,7 @@ impl Operation {
             let change = |entry: &CollectionEntry| entry.with_zone_range(&min, &max, zone.as_deref());
             if let Some(zone) = &zone {
                 if !worker.load_groups().await?.iter().any(|group| group.key_zones.contains(zone)) {
-                    let message = format!("zone {zone} does not exist: give it a group with addShardToZone");
-                    return Err(Cause::new(Code::ZoneNotFound, message));
+                    return Err(no_such_zone(zone));
                 }
                 worker.create_with(namespace, &|new| change(&new).map(|_| new)).await?;
             } else if worker.load_ready(namespace).await?.is_none() {
@@ -77,6 +76,12 @@ impl Operation {
                 }
                 let next = change(route.entry())?;
                 if worker.store_without_moves(route.entry(), &next).await? {
+                    if let Some(zone) = &zone
+                        && !worker.keep_a_group_in(zone).await.map_err(unfinished)?
+                    {
+                        worker.withdraw_zone_range(&next, &min, &max).await.map_err(unfinished)?;
+                        return Err(no_such_zone(zone));
+                    }
                     worker.tell_rules(&next).await.map_err(unfinished)?;
                     // Writers post to a global index until it has been removed.
                     return Builder { worker, namespace }.review(&[]).await.map(drop).map_err(unfinished);
@@ -128,17 +133,39 @@ impl Ddl {
             if !key_zones.contains(zone) {
                 return Ok(*id);
             }
-            let uses_it = |entry: &&CollectionEntry| entry.zone_ranges.iter().any(|range| range.zone == zone);
+            let uses_it = |entry: &CollectionEntry| entry.zone_ranges.iter().any(|range| range.zone == zone);
             if let Some(staying) = groups.iter().find(|other| other.id != *id && other.key_zones.contains(zone)) {
                 self.leave_if_other_stays(*id, staying.id, &in_zone, leave.clone()).await?;
-            } else if let Some(user) = self.list_entries(None).await?.iter().find(uses_it) {
-                let message = format!("{name} is the last group in zone {zone}, which {} uses", user.namespace);
-                return Err(Cause::new(Code::ZoneStillInUse, message));
             } else {
-                self.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, leave.clone())
-                    .await?;
+                let is_unused = async {
+                    let Some(user) = self.list_entries(None).await?.into_iter().find(uses_it) else { return Ok(true) };
+                    let message = format!("{name} is the last group in zone {zone}, which {} uses", user.namespace);
+                    Err(Cause::new(Code::ZoneStillInUse, message))
+                };
+                self.leave_if(*id, &in_zone, leave.clone(), is_unused).await?;
             }
         }
+    }
+
+    /// For a range that has been stored. If the zone has a group, whoever would take out its last will see that range.
+    async fn keep_a_group_in(&self, zone: &str) -> Result<bool, Cause> {
+        while let Some(group) = self.load_groups().await?.iter().find(|group| group.key_zones.contains(zone)) {
+            if Self::of(&self.with_reserve()).rely_on(group.id, &rawdoc! { "key_zones": zone }).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// It follows the collection through a rename.
+    async fn withdraw_zone_range(&self, stored: &CollectionEntry, min: &Document, max: &Document) -> Result<(), Cause> {
+        while let Some(route) = self.load_same(stored).await? {
+            let next = route.entry().with_zone_range(min, max, None)?;
+            if self.store_without_moves(route.entry(), &next).await? {
+                return self.tell_rules(&next).await;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn count_key_zones(&self, group: &GroupEntry) -> Result<(), Cause> {
@@ -163,6 +190,10 @@ fn named<'a>(groups: &'a [GroupEntry], name: &str) -> Result<&'a GroupEntry, Cau
     let id = GroupEntry::id_of(name)?;
     let missing = || Cause::new(Code::ShardNotFound, format!("the cluster has no group {name}"));
     groups.iter().find(|group| group.id == id).ok_or_else(missing)
+}
+
+fn no_such_zone(zone: &str) -> Cause {
+    Cause::new(Code::ZoneNotFound, format!("zone {zone} does not exist: give it a group with addShardToZone"))
 }
 
 fn check_name(zone: &str) -> Result<(), Cause> {

@@ -23,20 +23,42 @@ impl Ddl {
         group: GroupId,
         staying: GroupId,
         set: &RawDocument,
-        mut leave: RawDocumentBuf,
+        leave: RawDocumentBuf,
     ) -> Result<bool, Cause> {
-        let update = |group: GroupId, mut filter: RawDocumentBuf, update| {
-            filter.append(cstr!("_id"), i64::from(group.0));
-            self.replace_in_catalog(SystemCollection::Groups, filter, update)
-        };
+        self.leave_if(group, set, leave, self.rely_on(staying, set)).await
+    }
+
+    /// As that, for any condition whose breaker would call `rely_on` for this group.
+    pub(super) async fn leave_if(
+        &self,
+        group: GroupId,
+        set: &RawDocument,
+        mut leave: RawDocumentBuf,
+        may_leave: impl Future<Output = Result<bool, Cause>>,
+    ) -> Result<bool, Cause> {
         let claim = self.random() as i64;
         leave.append(cstr!("$unset"), rawdoc! { "claim": 1 });
-        let has_left = update(group, set.to_owned(), rawdoc! { "$set": { "claim": claim } }).await?
-            && update(staying, set.to_owned(), rawdoc! { "$unset": { "claim": 1 } }).await?
-            && update(group, rawdoc! { "claim": claim }, leave).await?;
+        let has_left = self.update_group(group, set.to_owned(), rawdoc! { "$set": { "claim": claim } }).await?
+            && may_leave.await?
+            && self.update_group(group, rawdoc! { "claim": claim }, leave).await?;
         if !has_left {
             self.sleep(Duration::from_millis(self.random() % RIVAL_PAUSE_MILLIS_MAX)).await;
         }
         Ok(has_left)
+    }
+
+    /// Whether the group is in the set. If so, it leaves only by a condition that is tested after this.
+    pub(super) async fn rely_on(&self, group: GroupId, set: &RawDocument) -> Result<bool, Cause> {
+        self.update_group(group, set.to_owned(), rawdoc! { "$unset": { "claim": 1 } }).await
+    }
+
+    async fn update_group(
+        &self,
+        group: GroupId,
+        mut filter: RawDocumentBuf,
+        update: RawDocumentBuf,
+    ) -> Result<bool, Cause> {
+        filter.append(cstr!("_id"), i64::from(group.0));
+        self.replace_in_catalog(SystemCollection::Groups, filter, update).await
     }
 }

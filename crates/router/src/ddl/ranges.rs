@@ -92,9 +92,8 @@ impl Ddl {
             });
         }
         match sharded? {
-            Some(sharded) if sharded.groups().len() == 1 && !sharded.entry().is_zoned() => {
-                self.spread(sharded.entry(), &groups).await
-            }
+            Some(sharded) if sharded.entry().is_zoned() => self.place_if_empty(sharded.entry()).await,
+            Some(sharded) if sharded.groups().len() == 1 => self.spread(sharded.entry(), &groups).await,
             _ => Ok(()),
         }
     }
@@ -237,9 +236,25 @@ impl Ddl {
 
     /// Gives each group one of the ranges that a hashed key starts with. If this stops, the balancer finishes it.
     async fn spread(&self, entry: &CollectionEntry, groups: &[GroupId]) -> Result<(), Cause> {
+        let others = groups.iter().copied().filter(|&group| group != entry.layout.ranges[0].group);
+        self.give_ranges(entry, (1..entry.layout.ranges.len()).zip(others).collect()).await
+    }
+
+    /// So that no document is written outside its key zone. If this stops, the balancer finishes it.
+    async fn place_if_empty(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        for group in entry.layout.groups() {
+            if self.holding(group, entry.id).await?.is_some_and(|held| held.owned_bytes() > 0) {
+                return Ok(());
+            }
+        }
+        let homes = entry.layout.homes_of_misplaced(&entry.zone_ranges, &self.load_groups().await?)?;
+        self.give_ranges(entry, homes.into_iter().flatten().collect()).await
+    }
+
+    /// Moves the range at each place to the group beside it.
+    async fn give_ranges(&self, entry: &CollectionEntry, homes: Vec<(usize, GroupId)>) -> Result<(), Cause> {
         self.install_everywhere(entry).await?;
-        let others = groups.iter().filter(|&&group| group != entry.layout.ranges[0].group);
-        let give = async |(place, &group): (usize, &GroupId)| {
+        let give = async |(place, group): (usize, GroupId)| {
             let (min, max) = (entry.layout.ranges[place].min.clone(), Some(entry.layout.max_of(place)?));
             match self.move_until_done(&entry.namespace, &RangeChoice::Bounds { min, max }, group, None).await {
                 // The balancer has got there first, the collection has been renamed, or the group is leaving.
@@ -248,8 +263,7 @@ impl Ddl {
             }
         };
         // None is dropped half way when another fails.
-        let moves =
-            stream::iter((1..entry.layout.ranges.len()).zip(others)).map(give).buffer_unordered(MOVES_PER_GROUP);
+        let moves = stream::iter(homes).map(give).buffer_unordered(MOVES_PER_GROUP);
         moves.collect::<Vec<_>>().await.into_iter().collect()
     }
 }
