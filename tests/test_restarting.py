@@ -72,6 +72,16 @@ def test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live():
         assert "out of time" in log.read_text()
 
 
+def test_a_closing_router_has_its_only_clients_repeat_what_it_held():
+    with Cluster.running(groups=1, settings={"drain_s": 4}) as cluster, cluster.router(0) as client:
+        client.db.pallets.insert_one({"moves": 0})
+        moves = 0
+        with by_hand([WAYBILL, "cluster", "restart", "--dir", cluster.directory, "router-0"]) as restart:
+            while restart.poll() is None:
+                moves += client.db.pallets.update_many({}, {"$inc": {"moves": 1}}).modified_count
+        assert client.db.pallets.find_one()["moves"] == moves
+
+
 def test_a_transaction_that_never_ends_does_not_keep_a_primary_from_stopping(own):
     with own.router(0) as client, client.start_session() as session:
         session.start_transaction()

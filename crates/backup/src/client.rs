@@ -24,8 +24,6 @@ const PATIENCE: Duration = Duration::from_secs(240);
 /// An index may take this long to build. A router that has died is noticed much sooner.
 const REPLY_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// No primary, a shutdown, a time limit inside the cluster, or overload.
-const PASSING: [i32; 14] = [6, 7, 24, 89, 91, 134, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
 
 /// It was killed or forgotten, its collection was dropped, or the shards have changed.
 const CURSOR_ENDED: [i32; 8] = [43, 63, 133, 150, 175, 234, 237, 13388];
@@ -494,7 +492,7 @@ impl Patience {
 }
 
 pub(crate) fn may_pass(code: Option<i32>) -> bool {
-    code.is_none_or(|code| PASSING.contains(&code) || code == Code::PermitRevoked.0)
+    code.is_none_or(|code| waybill_client::is_passing(code) || code == Code::PermitRevoked.0)
 }
 
 impl Refusal {

@@ -22,10 +22,17 @@ pub struct ServerError {
     is_write_concern: bool,
 }
 
+const LOCK_TIMEOUT: i32 = 24;
 const MAX_TIME_EXPIRED: i32 = 50;
+const OVERLOADED: i32 = 462;
 const IMPOSSIBLE_WRITE_CONCERN: [i32; 2] = [79, 100];
 const NOT_PRIMARY: [i32; 8] = [91, 189, 10058, 10107, 11600, 11602, 13435, 13436];
 const RETRYABLE_READ: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
+
+/// Whether a tool that may repeat its command should wait and do so: after a failover, a busy lock or an overload.
+pub fn is_passing(code: i32) -> bool {
+    RETRYABLE_READ.contains(&code) || NOT_PRIMARY.contains(&code) || [LOCK_TIMEOUT, OVERLOADED].contains(&code)
+}
 
 impl From<bson::error::Error> for Error {
     fn from(error: bson::error::Error) -> Self {

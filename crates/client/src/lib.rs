@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bson::{RawDocument, RawDocumentBuf};
 pub use caller::{Caller, Deployment};
-pub use error::Error;
+pub use error::{Error, is_passing};
 pub use pool::Pool;
 pub use session::{ClusterTime, Command, ReadConcern, Session};
 pub use topology::{NoServer, Topology};

@@ -83,11 +83,16 @@ impl Fault {
 }
 
 /// A group could not be made to answer, or a change was cut short, so the request may or may not have taken effect.
-pub(crate) fn is_outage(code: Code) -> bool {
+pub fn is_outage(code: Code) -> bool {
     matches!(
         code,
         Code::HostUnreachable | Code::ShutdownInProgress | Code::IngressRequestRateLimitExceeded | Code::PermitRevoked
     )
+}
+
+/// A write or a change that fails so may have been made all the same, or may yet be.
+pub fn may_have_run(code: Code) -> bool {
+    is_outage(code) || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable | Code::OutcomeUnknown)
 }
 
 /// The failure came of timing, not of what was asked.

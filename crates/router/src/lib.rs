@@ -42,7 +42,7 @@ pub use config::{AccessConfig, Config, Sparing, Tuning};
 pub use ddl::{
     BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, Names, RangeInfo, ViewChange,
 };
-pub use error::{Advice, Error, Result};
+pub use error::{Advice, Error, Result, is_outage, may_have_run};
 pub use operation::{Context, Cost, CostMeter, Mode, Operation, Operations, ReplyMemory};
 pub use read::{Batch, Batching, Explained, Find, Listing, NO_COLLECTION, Purpose, Reads, StreamStart};
 pub use replays::{Erasure, Inquiry, Replays, format_20_namings, format_20_session};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use smallvec::SmallVec;
 use waybill_catalog::Action;
-use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, field, trusted};
 use waybill_protocol::{SessionId, TransactionId};
 use waybill_router::{Advice, CursorId, Mode, Result};
 
@@ -28,6 +28,7 @@ use crate::long_reply::REPLY_BYTES_MAX;
 use crate::options::Options;
 use crate::outline::Outline;
 use crate::queries::ShapeKey;
+use crate::reply::Purpose;
 use crate::writer::Writer;
 use crate::{reply, stable_api};
 
@@ -76,7 +77,7 @@ pub(crate) async fn answer(
             }
             advice => advice != Advice::HangUp,
         };
-        reply::failure(reply, &error.cause, reply::labels(error, connection.is_watching.get()));
+        reply::failure(reply, &error.cause, reply::labels(error, purpose_of(connection, message)));
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
     connection.outcome.update(|so_far| match &outcome {
@@ -88,6 +89,20 @@ pub(crate) async fn answer(
         reply::times(reply, connection.time_shown.get(), &signature);
     }
     outcome.unwrap_or(if may_reply { Answer::Complete } else { Answer::HangUp })
+}
+
+/// From the message, since a command may fail before any handler has seen it.
+fn purpose_of(connection: &Connection, message: &Result<Message, Invalid>) -> Purpose {
+    let Ok(command) = message.as_ref().map(|message| trusted(&message.body)) else { return Purpose::Other };
+    let first_stage = || command.get_array("pipeline").ok()?.get_document(0).ok();
+    match command.iter().flatten().next().map(|(name, _)| name.as_str()) {
+        Some("commitTransaction") => Purpose::Commit,
+        Some("getMore") if connection.is_watching.get() => Purpose::Stream,
+        Some("aggregate") if first_stage().is_some_and(|stage| field(stage, "$changeStream").is_some()) => {
+            Purpose::Stream
+        }
+        _ => Purpose::Other,
+    }
 }
 
 /// Aborts the transaction that a failed command names, if any, and returns false if that could not be done. `body` need
@@ -158,6 +173,8 @@ async fn run(
         grounds,
         work_on_rights,
     };
+    let is_stream = |id| call.worker().is_change_stream(CursorId(id));
+    connection.is_watching.set(command.name == "getMore" && call.subject().is_ok_and(is_stream));
     if connection.enforces_access() {
         if let Some(account) = call.stale_account(command) {
             let mode = call.options.context(connection.time_shown.get())?.mode;
@@ -183,8 +200,6 @@ async fn run(
     if call.router_is(Leaving::Closing) {
         Box::pin(leaving::hold(command, &call)).await;
     }
-    let is_stream = |id| call.worker().is_change_stream(CursorId(id));
-    connection.is_watching.set(command.name == "getMore" && call.subject().is_ok_and(is_stream));
     connection.is_working.set(command.kind != Kind::Handshake && !connection.is_watching.get());
     connection.host.has_worked.update(|worked| worked || connection.is_working.get());
 
@@ -276,7 +291,9 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     match command.handler {
         Handler::Direct(handler) => {
             check_direct(command, context.mode)?;
-            leaving::refusal(command, call, context.mode).map_or(Ok(()), Err)?;
+            if let Some(cause) = leaving::refusal(command, call, context.mode) {
+                return Err(leaving::unrun(command, cause.into()));
+            }
             audited(Change::of(command, call), handler(call)).await
         }
         Handler::Operation(handler) => {
@@ -309,7 +326,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             }
             let outcome = match leaving::refusal(command, call, context.mode) {
                 // Only the operation can say what its client may do next.
-                Some(cause) => Err(operation.fail(cause)),
+                Some(cause) => Err(leaving::unrun(command, operation.fail(cause))),
                 None => audited(Change::of(command, call), handler(call, &mut operation)).await,
             };
             operation.await_claim().await.and(outcome)?;

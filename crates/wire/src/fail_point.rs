@@ -11,7 +11,7 @@ use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::commands::{self, Command, Kind};
 use crate::dispatch::Answer;
-use crate::reply::{self, RETRYABLE_CODES, RETRYABLE_WRITE, TRANSIENT};
+use crate::reply::{self, Purpose, RETRYABLE_CODES, RETRYABLE_WRITE, TRANSIENT};
 
 /// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
 const TRANSIENT_CODES: [i32; 6] = [24, 112, 239, 246, 251, 267];
@@ -148,7 +148,8 @@ impl Fault {
         } else if is_retryable && call.options.transaction_number.is_some() {
             vec![RETRYABLE_WRITE]
         } else if self.fails_in_cursor {
-            reply::labels(&Error::new(code, "").into(), call.connection.is_watching.get()).to_vec()
+            let purpose = if call.connection.is_watching.get() { Purpose::Stream } else { Purpose::Other };
+            reply::labels(&Error::new(code, "").into(), purpose).to_vec()
         } else {
             Vec::new()
         }

@@ -133,6 +133,12 @@ pub(crate) fn refusal(command: &Command, call: &Call<'_>, mode: Mode) -> Option<
     is_new_work(command, mode).then(|| Error::new(Code::ShutdownInProgress, reason))
 }
 
+/// For a `refusal`. Drivers then repeat even a command that is not retryable, such as `updateMany`.
+pub(crate) fn unrun(command: &Command, error: waybill_router::Error) -> waybill_router::Error {
+    let is_final = error.advice == Advice::None && command.kind == Kind::Write;
+    waybill_router::Error { advice: if is_final { Advice::BackOff } else { error.advice }, ..error }
+}
+
 /// Behind a load balancer a driver has no monitor, so only a command's failure can make it drop its connections here.
 pub(crate) fn evict_if_balanced(command: &Command, call: &Call<'_>, error: &mut waybill_router::Error) {
     if error.cause.code == Code::HostUnreachable && is_stranded(call) {

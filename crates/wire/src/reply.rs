@@ -3,7 +3,7 @@
 use bson::RawDocument;
 use waybill_document::{Code, Error};
 use waybill_protocol::Timestamp;
-use waybill_router::{Advice, Batch, Signature};
+use waybill_router::{Advice, Batch, Signature, is_outage};
 
 use crate::writer::Writer;
 
@@ -12,19 +12,32 @@ const OVERLOADED: &str = "SystemOverloadedError";
 const RETRYABLE: &str = "RetryableError";
 pub(crate) const TRANSIENT: &str = "TransientTransactionError";
 pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
+const RESUMABLE: &str = "ResumableChangeStreamError";
 const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
 /// The codes of a failover or a network fault, to which MongoDB adds a label.
 pub(crate) const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
 /// The others after which it lets a change stream resume.
 const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 
-/// Drivers act on labels, not codes, so each is a promise that only the router's core can make.
-pub(crate) fn labels(error: &waybill_router::Error, is_watching: bool) -> &'static [&'static str] {
-    let is_overloaded = error.cause.code == Code::IngressRequestRateLimitExceeded;
-    let may_pass = RETRYABLE_CODES.iter().chain(&RESUMABLE_CODES).any(|code| *code == error.cause.code.0);
+/// Of a command that is safe to repeat after any outage, wherever it failed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// A change stream's `aggregate` or `getMore`.
+    Stream,
+    Commit,
+    Other,
+}
+
+/// Drivers act on labels, not codes, so each is a promise. Most of them only the router's core can make.
+pub(crate) fn labels(error: &waybill_router::Error, purpose: Purpose) -> &'static [&'static str] {
+    let code = error.cause.code;
+    let is_overloaded = code == Code::IngressRequestRateLimitExceeded;
+    let may_resume = purpose == Purpose::Stream
+        && (is_outage(code) || RETRYABLE_CODES.contains(&code.0) || RESUMABLE_CODES.contains(&code.0));
     match error.advice {
-        // Resuming from a token is always safe.
-        Advice::None if is_watching && may_pass => &["ResumableChangeStreamError"],
+        Advice::None if may_resume => &[RESUMABLE],
+        Advice::BackOff if may_resume => &[RESUMABLE, OVERLOADED, RETRYABLE],
+        Advice::None if purpose == Purpose::Commit && is_outage(code) => &[RETRYABLE_WRITE, UNKNOWN_COMMIT],
         Advice::None if matches!(error.cause.code, Code::ChangeStreamHistoryLost | Code::ChangeStreamFatalError) => {
             &["NonResumableChangeStreamError"]
         }
@@ -100,4 +113,13 @@ pub(crate) fn times(reply: &mut Writer, time: Timestamp, hash: &Signature) {
         });
     });
     reply.timestamp("operationTime", time);
+}
+
+#[test]
+fn an_overload_ends_neither_a_stream_nor_a_commit() {
+    let error = |advice| waybill_router::Error { cause: Error::new(Code::IngressRequestRateLimitExceeded, ""), advice };
+    assert!(labels(&error(Advice::None), Purpose::Commit).contains(&UNKNOWN_COMMIT));
+    assert!(
+        [Advice::None, Advice::BackOff].into_iter().all(|it| labels(&error(it), Purpose::Stream).contains(&RESUMABLE))
+    );
 }

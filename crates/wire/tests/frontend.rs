@@ -255,6 +255,17 @@ fn a_router_that_is_cut_off_rids_itself_of_load_balanced_clients() {
 }
 
 #[test]
+fn a_change_stream_that_cannot_open_in_an_outage_is_resumable() {
+    for (stage, is_resumable) in [(rawdoc! { "$changeStream": {} }, true), (rawdoc! { "$match": {} }, false)] {
+        let mut rig = Rig::new();
+        assert!(rig.send(message(0, &rawdoc! { "aggregate": "c", "pipeline": [stage], "cursor": {}, "$db": "d" })));
+        let reply = document(&rig.next_effect());
+        let label = reply.get_array("errorLabels").ok().map(|labels| labels.get_str(0).unwrap());
+        assert_eq!(label, is_resumable.then_some("ResumableChangeStreamError"), "{reply:?}");
+    }
+}
+
+#[test]
 fn a_stream_ends_with_its_connection() {
     let mut rig = Rig::new();
     let hello = rig.awaiting_hello();

@@ -11,7 +11,7 @@ use super::haul::Haul;
 use super::op::{Applied, Path, WriteOp, WriteOutcome};
 use super::order::{Order, Strictness};
 use super::send::{Round, RunResult};
-use crate::error::{Cause, Fault, Result, is_transient, unexpected_reply};
+use crate::error::{Cause, Fault, Result, is_transient, may_have_run, unexpected_reply};
 use crate::operation::{Operation, Scope, perform_noted};
 use crate::routing::Repair;
 use crate::runtime::rarely;
@@ -530,7 +530,5 @@ impl Batch {
 /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
 /// what became of a statement that stopped its primary, whose reply could not be decoded, or whose receipt may be lost.
 pub(super) fn is_unsettled(code: Code) -> bool {
-    is_transient(code)
-        || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
-        || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable | Code::OutcomeUnknown)
+    is_transient(code) || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace) || may_have_run(code)
 }

@@ -95,7 +95,7 @@ pub(crate) fn run(router: &mut Connection, mut command: Document) -> anyhow::Res
     router.read_exact(&mut [0; PREFIX_BYTES])?;
     let reply = Document::from_reader(router)?;
     match reply.get_str("errmsg") {
-        Ok(message) if matches!(reply.get_str("codeName"), Ok("HostUnreachable" | "ShutdownInProgress")) => {
+        Ok(message) if reply.get_i32("code").is_ok_and(waybill_client::is_passing) => {
             bail!("{message}")
         }
         Ok(message) => Err(Refused(message.to_owned()).into()),

@@ -81,14 +81,14 @@ impl Call<'_> {
 fn quotes_no_document(code: Code) -> bool {
     const NAMES: &str = "AlreadyInitialized BadValue CannotCreateIndex CannotDropShardKeyIndex ClusterTimeFailsRateLimiter \
         CommandNotSupported CommandNotSupportedOnView ConflictingOperationInProgress DatabaseDifferCase ExceededTimeLimit \
-        FailedToParse HostUnreachable IllegalOperation IndexBuildAborted IndexKeySpecsConflict IndexNotFound IndexOptionsConflict \
-        IngressRequestRateLimitExceeded Interrupted InvalidIndexSpecificationOption InvalidNamespace InvalidOptions LockTimeout \
+        FailedToParse IllegalOperation IndexBuildAborted IndexKeySpecsConflict IndexNotFound IndexOptionsConflict \
+        Interrupted InvalidIndexSpecificationOption InvalidNamespace InvalidOptions LockTimeout \
         Location40413 Location40414 Location40415 MaxTimeMSExpired NamespaceExists NamespaceNotFound NamespaceNotSharded \
-        NoSuchTransaction NotImplemented OperationNotSupportedInTransaction OutOfDiskSpace OutcomeUnknown PermitRevoked \
+        NoSuchTransaction NotImplemented OperationNotSupportedInTransaction OutOfDiskSpace OutcomeUnknown \
         RangeOverlapConflict ShardNotFound SnapshotTooOld SnapshotUnavailable TypeMismatch Unauthorized UnknownReplWriteConcern \
         ZoneNotFound ZoneStillInUse";
     let name = code.name();
-    NAMES.split_whitespace().any(|listed| listed == name)
+    waybill_router::is_outage(code) || NAMES.split_whitespace().any(|listed| listed == name)
 }
 
 /// A rename hands the documents to the readers of the new name, and of any view on it.

@@ -27,15 +27,9 @@ const VALUE_BYTES_MAX: usize = 16 << 10;
 /// For roles, privileges and settings. It is all the room that one database's users and roles have.
 const GRANT_BYTES_MAX: usize = 4 << 20;
 const RECORD_BYTES_MAX: usize = GRANT_BYTES_MAX + (64 << 10);
-/// The errors after which a change may have been made, or may yet be.
-const UNKNOWN_OUTCOMES: [Code; 6] = [
-    Code::ExceededTimeLimit,
-    Code::HostUnreachable,
-    Code::InternalError,
-    Code::Interrupted,
-    Code::MaxTimeMSExpired,
-    Code::OutcomeUnknown,
-];
+/// The errors that can end a command at any of its steps.
+const INTERRUPTIONS: [Code; 4] =
+    [Code::ExceededTimeLimit, Code::InternalError, Code::Interrupted, Code::MaxTimeMSExpired];
 const FIELDS_MAX: usize = 64;
 const INDEXES_MAX: usize = 1000;
 
@@ -102,7 +96,11 @@ impl<'a> Change<'a> {
         .await;
         (self.record.outcome, self.record.standing) = match &result {
             Ok(_) => ("ok", Standing::Fact),
-            Err(error) if UNKNOWN_OUTCOMES.contains(&error.cause.code) => ("failed", Standing::Unsure),
+            Err(error)
+                if waybill_router::may_have_run(error.cause.code) || INTERRUPTIONS.contains(&error.cause.code) =>
+            {
+                ("failed", Standing::Unsure)
+            }
             Err(_) => ("failed", Standing::Attempt),
         };
         result.inspect_err(|error| _ = self.record.details.insert("code", error.cause.code.0))

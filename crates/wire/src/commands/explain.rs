@@ -159,6 +159,9 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Find, Option<Pu
         }
         "aggregate" => {
             let mut stages: Vec<Document> = arguments.required("pipeline")?;
+            if super::changes::is_change_stream(&stages) {
+                return Err(Error::unsupported("explaining a change stream"));
+            }
             variables::bind_stages(variables, &mut stages)?;
             let filter = collated(RawDocumentBuf::new().into_bytes().into(), arguments)?;
             return Ok((
