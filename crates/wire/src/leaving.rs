@@ -94,7 +94,7 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     }
 }
 
-/// None if it cannot be the monitor's of a driver with a choice of routers.
+/// Zero if it cannot be the monitor's of a driver with a choice of routers.
 fn first_hello_delay(call: &Call<'_>, client: &RawDocument) -> Duration {
     let config = call.worker().router().config();
     let hello = waybill_document::trusted(&call.message.body);
@@ -103,7 +103,9 @@ fn first_hello_delay(call: &Call<'_>, client: &RawDocument) -> Duration {
     // No monitor logs in, and PyMongo's offer no compression.
     let is_pymongo = driver.starts_with("PyMongo");
     let is_pooled = has("speculativeAuthenticate") || has("saslSupportedMechs") || is_pymongo && has("compression");
-    if is_pooled || has("loadBalanced") || config.replica_set.is_some() {
+    // Each command that is held makes a pool grow, and those that still wait for a connection fail with it.
+    let is_holding = call.router_is(Leaving::Closing);
+    if is_pooled || is_holding || has("loadBalanced") || config.replica_set.is_some() {
         Duration::ZERO
     } else if is_pymongo || call.connection.enforces_access() {
         SLOW_FIRST_HELLO
@@ -135,8 +137,8 @@ pub(crate) fn refusal(command: &Command, call: &Call<'_>, mode: Mode) -> Option<
 
 /// For a `refusal`. Drivers then repeat even a command that is not retryable, such as `updateMany`.
 pub(crate) fn unrun(command: &Command, error: waybill_router::Error) -> waybill_router::Error {
-    let is_final = error.advice == Advice::None && command.kind == Kind::Write;
-    waybill_router::Error { advice: if is_final { Advice::BackOff } else { error.advice }, ..error }
+    let is_plain_write = error.advice == Advice::None && command.kind == Kind::Write;
+    waybill_router::Error { advice: if is_plain_write { Advice::BackOff } else { error.advice }, ..error }
 }
 
 /// Behind a load balancer a driver has no monitor, so only a command's failure can make it drop its connections here.

@@ -229,6 +229,8 @@ fn a_command_that_a_closing_router_held_is_told_to_go_elsewhere() {
     let service = Service::default();
     let mut rig = Rig::of(&service);
     service.leave(Leaving::Closing);
+    // Its pool must be able to grow without delay.
+    rig.command(&handshake("nodejs", &rawdoc! {}));
     assert!(rig.send(ping()));
     assert!(rig.run_for(Duration::from_millis(100)).is_empty());
     service.leave(Leaving::Closed);

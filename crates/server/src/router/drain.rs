@@ -14,6 +14,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const QUIET: Duration = Duration::from_secs(1);
 /// The end of the drain, for clients that know no other router. Their new commands wait this long at most.
 const CLOSING: Duration = Duration::from_secs(2);
+/// They pile up meanwhile, so that ends as soon as nothing else is under way.
+const CLOSING_QUIET: Duration = Duration::from_millis(5);
 /// Time to refuse those commands. A transaction's first must claim its number before it can be told to run again.
 const REFUSING: Duration = Duration::from_secs(1);
 const DEREGISTER_WAIT: Duration = Duration::from_millis(500);
@@ -34,7 +36,7 @@ impl Drain {
         self.await_quiet(end - CLOSING.min(limit / 2), QUIET, is_needed);
 
         self.service.leave(Leaving::Closing);
-        if !self.await_quiet(end, CHECK_EVERY, || self.has_pinned_work()) {
+        if !self.await_quiet(end, CLOSING_QUIET, || self.has_pinned_work()) {
             let transactions = self.router.stats().open_transactions;
             tracing::warn!(
                 transactions,
@@ -65,7 +67,7 @@ impl Drain {
             if now - busy_at >= quiet || now >= deadline {
                 return now < deadline;
             }
-            std::thread::sleep(CHECK_EVERY);
+            std::thread::sleep(CHECK_EVERY.min(quiet));
         }
         true
     }
