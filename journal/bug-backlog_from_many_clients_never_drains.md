@@ -26,9 +26,9 @@ The profile was flat, with no function over 3%. So it is the length of the queue
 | After | 2 | 1,900 | 113% | 2.5 s; 8.2 s. It was behind before the resync began, and caught up |
 | Before | 2 | 1,900 | 100% | 0.13 s; 0.35 s |
 | After | 4, shared | 1,700 | 100% | 0.27 s; 0.69 s. Over the whole run it was 22 s, and nothing failed |
-| Before | 4, shared | 1,700 | It was stopped after 340 s | It fell over 150 s behind, operations failed, and it gained only once it had the cores to itself |
+| Before | 4, shared | 1,700 | The drill failed, with 1,539 errors | It fell over 150 s behind, and gained only once it had the cores to itself |
 
-So the resync did not starve live traffic in any run that reached its end, and the new build recovered where the old did not. The second and third rows ran minutes apart on a noisy machine, and do not compare the builds.
+So the resync did not starve live traffic in any run that gave figures, and the new build recovered where the old did not. The second and third rows ran minutes apart on a noisy machine, and do not compare the builds.
 A resync still copies at a fixed pace, and does not slow down for a group that is behind.
 
 **Tests.** `crates/router/tests/router/backlogs.rs` counts what waits in the primary, and who passes whom.
