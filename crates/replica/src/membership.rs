@@ -25,7 +25,9 @@
 use std::collections::BTreeSet;
 
 use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, VersionGate, decode};
-use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry};
+use waybill_storage::{
+    DiskGeneration, LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry,
+};
 
 use crate::Replica;
 use crate::gate::Gate;
@@ -297,7 +299,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         })
     }
 
-    pub(crate) fn handle_application(&mut self, from: MemberId, application: Application) {
+    pub(crate) fn handle_application(&mut self, from: MemberId, disk: DiskGeneration, application: Application) {
         let member = application.member;
         let seats_it = |membership: &Membership| {
             membership.replacement(member).is_some_and(|it| it.address == application.address)
@@ -310,17 +312,21 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         let invitation = Invitation { term: self.term(), refusals: self.replacing.refusals };
+        // An unnamed founder turns nobody out, so it does not matter whom it once replaced.
+        let holds_place = from == member && disk.is_held && disk.is_same_as(self.disk_generation_of(member));
+        let is_founder = holds_place && self.membership().replacement(member).is_none();
+        let mistake = self.mistake_in(&application).filter(|_| !is_founder);
         if !self.is_primary() {
             // An applicant has no link with its predecessor.
-            if from == member && self.primary() == Some(member) && self.mistake_in(&application).is_none() {
+            if from == member && self.primary() == Some(member) && mistake.is_none() {
                 self.send(member, Body::Apply(application));
             }
         } else if member == self.config.member {
             // Its successor decides, and can answer.
-            self.handover.is_wanted = self.mistake_in(&application).is_none();
+            self.handover.is_wanted = mistake.is_none();
         } else if is_logged {
             // Too late to refuse: the newcomer would give up, and the entry could still shut its predecessor out.
-        } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
+        } else if let Some(reason) = mistake.or_else(|| self.danger_in_replacing(member)) {
             self.counters.replacements_refused += 1;
             self.replacing.refusals += 1;
             self.send(member, Body::Refusal { application, reason, voids: invitation });

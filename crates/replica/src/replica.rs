@@ -215,7 +215,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
             Body::Membership(membership) => self.hear_of_membership(membership),
-            Body::Apply(application) => self.handle_application(from, application),
+            Body::Apply(application) => self.handle_application(from, message.disk_generation, application),
             Body::Invite(_) if self.was_added_before(message.membership_version) => {}
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),

@@ -80,3 +80,15 @@ fn a_replacement_applies_again_if_a_disk_comes_back_that_knows_its_predecessor()
     group.run(5000);
     assert!(group.status(0).waiting_for.unwrap().starts_with("a primary to accept it"));
 }
+
+#[test]
+fn a_founder_is_named_though_its_peers_never_listed_its_predecessor() {
+    for seed in 0..12 {
+        let mut group = Group::unformed(seed, |_| {});
+        [1, 2].into_iter().for_each(|member| group.start(member));
+        group.config.addresses[0] = "second".to_owned();
+        start_first_as_replacement(&mut group, true);
+        group.settle();
+        assert!(ALL.into_iter().all(|member| group.status(member).members[0] == "new"));
+    }
+}
