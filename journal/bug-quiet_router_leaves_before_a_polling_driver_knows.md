@@ -6,9 +6,10 @@
 
 **Cause.** The drain ended after a second with no command. Only a monitor that is waiting on its connection sees that close.
 
-**Fix.** The drain also waits until each connection that may be a monitor's has had a slow `hello`. An idle router with drivers connected now takes up to 11 s to stop, not one.
+**Fix.** The drain also waits until each driver that may be polling has had a slow `hello`, which takes up to 11 s. A streaming driver's timing connection looks like a polling monitor, so connections are
+counted by address and description, and each stream excuses one. A stream of Node's has none for its first ten seconds, and can then hide a polling client of the same description on the same machine.
 A pool's connection that has never been used cannot always be told from a monitor's, and then the drain lasts until two seconds before `drain_s`.
 
-**Rejected.** Sparing streaming drivers the wait. Their timing connection looks like a polling monitor, and only a guess by address could pair it with its stream. A command of theirs could also meet the exit.
+**What failed.** At first it waited for streaming drivers too. Every idle router then took 11 s to stop, where it had taken one, and a test that restarts one within an election timeout failed.
 
 **Test.** `a_driver_that_polls_is_steered_only_by_its_next_hello` (wire), and [the script](../tests/bugs/quiet_router_leaves_before_a_polling_driver_knows.py).

@@ -20,6 +20,7 @@ use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
+use crate::leaving::Monitor;
 use crate::pinned::Pinned;
 use crate::queries::ShapeKey;
 use crate::refusal::UNAUTHENTICATED_CLIENT_BYTES_MAX;
@@ -51,8 +52,7 @@ pub(crate) struct Connection {
     pub(crate) login: RefCell<Login>,
     /// Only in load-balanced mode.
     pub(crate) pinned: RefCell<Option<Pinned>>,
-    /// It may be a driver's monitor, and has had no `hello` answered since the router began to leave.
-    pub(crate) needs_steering: Cell<bool>,
+    pub(crate) monitor: Cell<Option<Monitor>>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
     /// Its command is a change stream's `getMore`, which is meant to wait, and can be resumed on any router.
@@ -70,7 +70,7 @@ pub struct Detached {
     time_shown: Cell<Timestamp>,
     login: RefCell<Login>,
     pinned: RefCell<Option<Pinned>>,
-    needs_steering: Cell<bool>,
+    monitor: Cell<Option<Monitor>>,
     last_reply_id: Cell<i32>,
 }
 
@@ -101,7 +101,7 @@ impl Connection {
             time_shown,
             login,
             pinned: RefCell::default(),
-            needs_steering: Cell::default(),
+            monitor: Cell::default(),
             is_working,
             is_watching: Cell::default(),
             inbox,
@@ -120,7 +120,7 @@ impl Connection {
             time_shown,
             login,
             pinned,
-            needs_steering,
+            monitor,
             last_reply_id,
             host: _,
             id: _,
@@ -134,30 +134,13 @@ impl Connection {
             inbox: _,
             owes_reply: _,
         } = self;
-        Detached {
-            serial,
-            address,
-            activity: tracker.activity,
-            time_shown,
-            login,
-            pinned,
-            needs_steering,
-            last_reply_id,
-        }
+        Detached { serial, address, activity: tracker.activity, time_shown, login, pinned, monitor, last_reply_id }
     }
 
     pub(crate) fn attach(host: Rc<Host>, id: ConnectionId, detached: Detached) -> Self {
-        let Detached { serial, address, activity, time_shown, login, pinned, needs_steering, last_reply_id } = detached;
+        let Detached { serial, address, activity, time_shown, login, pinned, monitor, last_reply_id } = detached;
         let tracker = Tracker::of(activity);
-        Self {
-            tracker,
-            time_shown,
-            login,
-            pinned,
-            needs_steering,
-            last_reply_id,
-            ..Self::new(host, id, serial, address)
-        }
+        Self { tracker, time_shown, login, pinned, monitor, last_reply_id, ..Self::new(host, id, serial, address) }
     }
 
     /// Whether there is room for more.

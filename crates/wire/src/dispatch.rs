@@ -195,7 +195,7 @@ async fn run(
     stable_api::check(&call)?;
 
     if command.kind != Kind::Handshake {
-        connection.needs_steering.set(false);
+        connection.monitor.set(None);
     }
     if call.router_is(Leaving::Closing) {
         Box::pin(leaving::hold(command, &call)).await;

@@ -7,10 +7,12 @@
 //! A driver that knows one address cannot be steered, and is sent away with `ShutdownInProgress`. Closing its
 //! connections would not do: Node's repeats only the first of the writes that lose theirs together.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument};
+use rustc_hash::FxBuildHasher;
 use waybill_document::{Code, Error};
 use waybill_router::{Advice, Mode};
 
@@ -63,13 +65,38 @@ impl Frontend {
         self.host.has_worked.take() || is_running
     }
 
-    /// Whether some driver may still think this router as quick as any. One that polls would not see it exit.
-    pub fn has_unsteered_driver(&self) -> bool {
-        self.connections.values().any(|(it, _)| it.needs_steering.get())
+    pub fn monitors(&self) -> Vec<Monitor> {
+        self.connections.values().filter_map(|(it, _)| it.monitor.get()).collect()
+    }
+}
+
+/// A connection that has sent only `hello`, and may be how a driver with a choice of routers watches this one.
+#[derive(Clone, Copy)]
+pub struct Monitor {
+    /// A hash of its address and its description of itself.
+    driver: u64,
+    is_streaming: bool,
+    is_steered: bool,
+}
+
+impl Monitor {
+    /// Whether, among all of a router's, some driver would go on choosing it after its exit. One that streams sees the
+    /// exit, and has one more connection for its timings. Any beyond those may be polling.
+    pub fn is_any_left_behind(mut all: Vec<Self>) -> bool {
+        all.sort_by_key(|it| it.driver);
+        all.chunk_by(|a, b| a.driver == b.driver).any(|alike| {
+            let streams = alike.iter().filter(|it| it.is_streaming).count();
+            alike.len() > 2 * streams && alike.iter().any(|it| !it.is_steered)
+        })
     }
 }
 
 impl Call<'_> {
+    /// Before a `hello` begins to wait.
+    pub(crate) fn note_streaming_monitor(&self) {
+        self.connection.monitor.update(|it| it.map(|it| Monitor { is_streaming: true, ..it }));
+    }
+
     pub(crate) fn router_is(&self, stage: Leaving) -> bool {
         self.connection.host.shared.leaving.has_reached(stage)
     }
@@ -78,17 +105,19 @@ impl Call<'_> {
 /// Before the reply to each `hello`. `client` comes with a connection's first.
 pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     let first_delay = client.map(|client| first_hello_delay(call, client));
+    let monitor = &call.connection.monitor;
+    if let Some((client, delay)) = client.zip(first_delay) {
+        let driver = FxBuildHasher.hash_one((call.connection.address, client.as_bytes()));
+        monitor.set((!delay.is_zero()).then_some(Monitor { driver, is_streaming: false, is_steered: false }));
+    }
     if !call.router_is(Leaving::Steering) {
-        if let Some(delay) = first_delay {
-            call.connection.needs_steering.set(!delay.is_zero());
-        }
         return;
     }
     // A monitor's long wait is not timed.
     if !call.streams {
         call.worker().sleep(first_delay.unwrap_or(SLOW_HELLO)).await;
     }
-    call.connection.needs_steering.set(false);
+    monitor.update(|it| it.map(|it| Monitor { is_steered: true, ..it }));
     if call.router_is(Leaving::Closed) {
         std::future::pending::<()>().await;
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use waybill_protocol::{Instant, Now, Timestamp};
 use waybill_router::{Config, Router, Worker};
-use waybill_wire::{ConnectionId, Effect, Frontend, Leaving, MESSAGE_BYTES_MAX, Service, frame_length};
+use waybill_wire::{ConnectionId, Effect, Frontend, Leaving, MESSAGE_BYTES_MAX, Monitor, Service, frame_length};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OP_COMPRESSED: i32 = 2012;
@@ -219,9 +219,23 @@ fn a_driver_that_polls_is_steered_only_by_its_next_hello() {
     rig.frontend.attach(CLIENT, detached);
     service.leave(Leaving::Steering);
     assert!(rig.send(message(0, &poll)));
-    assert!(rig.run_for(Duration::from_millis(100)).is_empty() && rig.frontend.has_unsteered_driver());
+    assert!(rig.run_for(Duration::from_millis(100)).is_empty() && Monitor::is_any_left_behind(rig.frontend.monitors()));
     rig.next_effect();
-    assert!(!rig.frontend.has_unsteered_driver());
+    assert!(!Monitor::is_any_left_behind(rig.frontend.monitors()));
+}
+
+#[test]
+fn a_driver_that_streams_is_not_waited_for() {
+    let [mut stream, mut timer, mut other] = [(); 3].map(|()| Rig::new());
+    for (rig, driver) in [(&mut stream, "nodejs"), (&mut timer, "nodejs"), (&mut other, "java")] {
+        rig.command(&handshake(driver, &rawdoc! {}));
+    }
+    let hello = stream.awaiting_hello();
+    assert!(stream.send(message(0, &hello)) && stream.run_for(Duration::ZERO).is_empty());
+    let is_awaited =
+        |rigs: &[&Rig]| Monitor::is_any_left_behind(rigs.iter().flat_map(|it| it.frontend.monitors()).collect());
+    assert!(!is_awaited(&[&stream, &timer]));
+    assert!(is_awaited(&[&stream, &timer, &timer]) && is_awaited(&[&stream, &other]));
 }
 
 #[test]
