@@ -33,6 +33,7 @@ impl Ddl {
         for namespace in namespaces {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {
+                self.check_no_forgotten_range(closed, route.entry())?;
                 let next = self.with_losses(route.entry().without_group(closed, heir, retries_after));
                 self.store_and_tell_view_holders(&next).await?;
             }
@@ -42,6 +43,7 @@ impl Ddl {
 
     /// For a request that has met the closed group, and need not wait for the balancer.
     pub(crate) async fn take_out_of(&self, closed: GroupId, namespace: &str) -> Result<(), Cause> {
+        self.adopt_unless_reconciled(namespace).await?;
         match self.load_route(namespace).await? {
             Some(route) if route.entry().involves(closed) => self.replace_in_entries(closed).await,
             _ => Ok(()),

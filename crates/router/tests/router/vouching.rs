@@ -359,3 +359,20 @@ fn a_catalog_that_forgot_a_removal_records_it_again() {
         }
     }
 }
+
+#[test]
+fn but_gives_its_ranges_to_no_other_than_the_group_that_has_them() {
+    let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site().stocked();
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        cluster.add_group(3);
+        move_site(cluster, 2, "g3");
+        crate::claims::remove_group(cluster, 2);
+    });
+    cluster.pass(10_000);
+    let found = cluster.run(1, async |it| it.find(find(rawdoc! {})).await);
+    assert!(found.ok().is_none_or(|found| found.len() == 3));
+    cluster.run(1, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await).unwrap();
+    cluster.pass(10_000);
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
+    cluster.run(1, async |it| it.begin().await?.create_collection("freight.new").await).unwrap();
+}

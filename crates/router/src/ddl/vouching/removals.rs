@@ -3,7 +3,8 @@
 //! Invariant: the group's ledger was forgotten too, so unless that is copied again, no ID that it may have committed is called aborted.
 
 use bson::rawdoc;
-use waybill_catalog::{GroupEntry, Standing, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Standing, SystemCollection};
+use waybill_document::Code;
 use waybill_protocol::{CollectionId, CollectionRef, GroupId, Occupancy};
 
 use crate::ddl::Ddl;
@@ -20,6 +21,9 @@ impl Ddl {
             } else if self.probe(listed.id, nothing, false, self.floor()).await? == Occupancy::Closed {
                 // Its nodes still run, so the balancer can remove it as it did before.
                 self.raise_standing(listed.id, Standing::Closing).await?;
+                for entry in self.list_entries(None).await? {
+                    self.check_no_forgotten_range(listed.id, &entry)?;
+                }
             }
         }
         Ok(())
@@ -39,6 +43,26 @@ impl Ddl {
             "the catalog had forgotten this group's removal, and its transactions; see forgetUnknownOutcomes"
         );
         Ok(())
+    }
+
+    /// A closed group's ranges are empty, unless the catalog has forgotten where they went. If so, it stays unreconciled.
+    pub(in crate::ddl) fn check_no_forgotten_range(
+        &self,
+        closed: GroupId,
+        entry: &CollectionEntry,
+    ) -> Result<(), Cause> {
+        if self.reconciliation_of(GroupId::CATALOG).is_some()
+            || !entry.is_served()
+            || !entry.layout.groups().contains(&closed)
+        {
+            return Ok(());
+        }
+        let (name, namespace) = (GroupEntry::name_of(closed), &entry.namespace);
+        let message = format!(
+            "the catalog has forgotten where the removed group {name} sent its part of {namespace}: repeat the addShard of \
+             any group that is not listed, or drop the collection if it had been dropped"
+        );
+        Err(Cause::new(Code::ShardNotFound, message))
     }
 
     /// False if it is listed as removed.
