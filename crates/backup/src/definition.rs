@@ -366,6 +366,15 @@ impl Definition {
         }
     }
 
+    /// Only a view, or a collection that has been closed. A router of 0.3.0 cannot see to that.
+    pub(crate) fn drop_unless_open(&self, client: &mut Client) -> Result<()> {
+        self.drop_if_view(client)?;
+        match change(client, &self.database, doc! {"drop": &self.name, "onlyIfClosed": true}) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.drop(client),
+            outcome => outcome,
+        }
+    }
+
     pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {
         match change(client, &self.database, doc! {"drop": &self.name}) {
             Err(error) if code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Ok(()),

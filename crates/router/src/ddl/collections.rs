@@ -81,6 +81,12 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| worker.drop_if(namespace, is_meant).await.map(drop)).await
     }
 
+    /// Only if a restore has closed it. An application may have made the name again.
+    pub async fn drop_closed(&mut self, namespace: &str) -> Result<()> {
+        let is_meant = CollectionEntry::is_restoring;
+        self.change(namespace, async move |worker, namespace| worker.drop_if(namespace, is_meant).await.map(drop)).await
+    }
+
     /// What was dropped, if anything.
     pub async fn drop_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await

@@ -118,7 +118,7 @@ impl<'a> Publishing<'a> {
                 {
                     continue;
                 }
-                view.drop(self.client)?;
+                view.drop_unless_open(self.client)?;
             }
             view.create_as_it_was(self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
         }
