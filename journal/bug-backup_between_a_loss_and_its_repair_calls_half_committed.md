@@ -6,7 +6,7 @@
 
 **Cause.** A backup was certain of whatever any group had committed. The group that was left had.
 
-**Fix.** While any lost range is on record as not repaired, transactions from before a loss are listed only as possible. So are all that earlier restores had brought. A collection that no longer exists does not count.
+**Fix.** While any lost range is on record as not repaired, transactions from before a loss are listed only as possible. So are all that earlier restores had brought.
 
 **Cost.** A ledger does not say which groups a transaction wrote to, so whole ones are unknown too, as after a repair. In a cluster that has had a loss, each page of the listing reads the catalog once more. Backups by 0.3.0 are as they were.
 

@@ -61,7 +61,7 @@ impl Operation {
                     let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
                     match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
                         Some(last) => {
-                            (Admin::of(worker).allowing_for_losses(page).await?, Some(Place::Inherited(last)))
+                            (Admin::of(worker).allowing_for_losses(page, time).await?, Some(Place::Inherited(last)))
                         }
                         None => (Admin::of(worker).describe_naming().await?, None),
                     }
@@ -220,7 +220,7 @@ impl Operation {
 impl Admin {
     /// While some lost documents have not been put back, any transaction from before a loss may be here only in part.
     async fn surely_whole(&self, committed: Vec<Document>) -> Result<Vec<Document>, Cause> {
-        if !self.has_unrepaired_loss().await? {
+        if !self.has_unrepaired_loss(None).await? {
             return Ok(committed);
         }
         let mut whole = Vec::new();
@@ -235,9 +235,13 @@ impl Admin {
     }
 
     /// The same for what was restored here, of which nothing says whether it came before the loss.
-    async fn allowing_for_losses(&self, mut inherited: Vec<Document>) -> Result<Vec<Document>, Cause> {
+    async fn allowing_for_losses(
+        &self,
+        mut inherited: Vec<Document>,
+        at: Option<Timestamp>,
+    ) -> Result<Vec<Document>, Cause> {
         self.load_groups().await?;
-        if self.has_unrepaired_loss().await? {
+        if self.has_unrepaired_loss(at).await? {
             for listing in inherited.iter_mut().filter(|it| trusted(it).get_bool("certain").unwrap_or(false)) {
                 let blocks = blocks_in(listing)?;
                 if !blocks.is_empty() {

@@ -112,17 +112,18 @@ impl Ddl {
         Ok(entry.is_temporary && !self.read_catalog(Counters, records).await?.is_empty())
     }
 
-    /// In a collection that still exists. A restore that replaces one marks whatever it leaves in part.
-    pub(crate) async fn has_unrepaired_loss(&self) -> Result<bool, Cause> {
+    /// Without a time, as of now. One whose collection has gone counts too, since an older copy may have taken its place.
+    pub(crate) async fn has_unrepaired_loss(&self, at: Option<Timestamp>) -> Result<bool, Cause> {
         if !self.group_incarnations().has_successors() {
             return Ok(false);
         }
         let unrepaired =
             rawdoc! { "_id": { "$gt": PREFIX, "$lt": "lost/" }, "progress.repaired": { "$exists": false } };
-        let records = self.read_catalog(Counters, unrepaired).await?;
-        let ids: bson::RawArrayBuf = records.iter().flat_map(|it| trusted(it).get_i64("collection")).collect();
-        let living = rawdoc! { "id": { "$in": ids }, "stage": { "$ne": "dropped" } };
-        Ok(!records.is_empty() && !self.read_catalog_page(Collections, living, 1).await?.is_empty())
+        let records = match at {
+            Some(time) => self.read_catalog_at(Counters, unrepaired, time).await?,
+            None => self.read_catalog_page(Counters, unrepaired, 1).await?,
+        };
+        Ok(!records.is_empty())
     }
 
     /// For a lost group's entry, before its successor is listed.
