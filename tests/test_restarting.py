@@ -250,13 +250,15 @@ def test_a_check_refuses_what_no_node_would_start_with(own, tmp_path):
     check, missing = [*command_of(node)[1:], "--check"], tmp_path / "missing"
     for setting in ("secrets_dir", "vmclock_device"):
         assert str(missing) in refusal(*check, "--set", f"{setting}={missing}")
-    mistakes = [("--cluster", "other", "belongs to cluster"), ("--data-dir", missing, "no node has run"), ("--group", "g7", "does not hold")]
+    mistakes = [("--cluster", "other", "belongs to cluster"), ("--data-dir", missing, "no node has run"), ("--group", "g7", "has the mark")]
     for flag, value, words in [*mistakes, ("--mark-dir", "/proc", "not on tmpfs")]:
         place = check.index(flag) + 1
         assert words in refusal(*check[:place], value, *check[place + 1 :])
     assert "would not come back" in refusal("cluster", "restart", "--dir", own.directory, "--set", f"vmclock_device={missing}")
     assert [process["pid"] for process in own.processes()] == pids
     assert not missing.exists() and "vmclock" not in (own.directory / "cluster.toml").read_text()
+    os.remove(node["mark_file"])
+    subprocess.run([WAYBILL, *check], check=True, timeout=30)
 
 
 def test_starting_a_process_that_exits_at_once_fails_and_says_why(own):

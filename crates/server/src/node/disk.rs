@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use procfs::process::{FDInfo, FDTarget};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark, VmClock};
 
@@ -61,14 +62,10 @@ impl Disk {
         ensure!(is_used, "no node has run on {}; check --data-dir", data_dir.display());
         let mark_file = mark_file(mark_dir, cluster, group.0, *member);
         check_in_memory(mark_file.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")), mark_dir)?;
-        let is_running = File::open(data_dir)?.try_lock_shared().is_err();
-        let is_held = File::open(&mark_file).is_ok_and(|mark| mark.try_lock_shared().is_err());
-        ensure!(
-            is_held || !is_running,
-            "the node on {} does not hold {}; check --group, --member and --mark-dir",
-            data_dir.display(),
-            mark_file.display()
-        );
+        let name = mark_file.file_name().unwrap_or_default().to_string_lossy();
+        if let Some(held) = mark_in_use(data_dir).filter(|held| !held.starts_with(&*name)) {
+            bail!("the node on {} has the mark {held}, and not {name}; check --group and --member", data_dir.display());
+        }
         open_vmclock(settings).map(drop)
     }
 
@@ -132,6 +129,17 @@ impl Disk {
     pub(super) fn free_bytes(&self) -> Option<u64> {
         rustix::fs::fstatvfs(&self.locked_data_dir).ok().map(|space| space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+/// The name of the running node's, which says what member it is: its log cannot be read meanwhile. The file may have been deleted.
+fn mark_in_use(data_dir: &Path) -> Option<String> {
+    let data_dir = data_dir.canonicalize().ok()?;
+    procfs::process::all_processes().ok()?.flatten().find_map(|process| {
+        let path = |file: FDInfo| if let FDTarget::Path(path) = file.target { Some(path) } else { None };
+        let open = Vec::from_iter(process.fd().ok()?.flatten().filter_map(path));
+        let mut names = open.iter().filter_map(|path| path.file_name()?.to_str());
+        open.contains(&data_dir).then(|| names.find(|name| name.contains(".mark")))?.map(str::to_owned)
+    })
 }
 
 /// A mark that a power loss can turn back, or a backup can restore, would pass an old disk as current.
