@@ -1,5 +1,7 @@
 # The catalog's election just after a loss stalled healthy groups
 
+*2027-01-09 · lost-groups · fixed*
+
 **Found by** the independent check of the fixes to statuses, 2027-01-09. If the catalog lost its primary within a second of a loss being accepted, retryable writes and transactions in every group waited for it.
 [The script](../tests/bugs/catalog_election_just_after_a_loss_stalls_healthy_groups.py) shows it.
 

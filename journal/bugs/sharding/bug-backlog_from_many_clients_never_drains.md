@@ -1,5 +1,7 @@
 # A backlog from many clients never drained
 
+*2027-01-09 · sharding · fixed*
+
 **Found by** the independent check of overload, 2027-01-09. [The script](../tests/bugs/backlog_from_many_clients_never_drains.py) doubles a group's load for ten seconds, from 11,800 clients.
 The group then served about half of what it can, which was less than still arrived.
 

@@ -1,5 +1,7 @@
 # A backup forgot a loss once its collection was replaced
 
+*2027-01-09 · backups · fixed*
+
 **Found by** the independent check of the fixes to restores and vouching, 2027-01-09.
 
 **How it showed.** A restored copy was renamed over the emptied collection. The next backup restored half of a transaction as `committed`.

@@ -1,5 +1,7 @@
 # A backup from between a loss and its repair called half of a transaction committed
 
+*2027-01-09 · backups · fixed*
+
 **Found by** the independent check of the fixes to statuses and tools, 2027-01-09, as a lead.
 
 **How it showed.** After that backup was restored, one of a transaction's two writes was there, and its status was `committed`.

@@ -1,5 +1,7 @@
 # A backup that followed a copy's restore vouched for a lost transaction
 
+*2027-01-09 · backups · fixed*
+
 **Found by** an independent check of restores, 2027-01-09.
 
 **How it showed.** That backup was restored in full. It had none of the transaction's writes, and the status stayed `committed`.

@@ -1,5 +1,7 @@
 # Background work failed unseen
 
+*2027-01-09 · operations · fixed*
+
 **Found by** an independent reading of the router, 2027-01-09.
 
 **How it showed.** A chore, a review of global indexes or a round of the balancer could fail for ever, and say so only with `WAYBILL_LOG=debug`.

@@ -1,5 +1,7 @@
 # An aborted transaction's indexes stayed, if another router had looked first
 
+*2027-01-09 · indexes · fixed*
+
 **Found by** the third independent check of the core, 2027-01-09, through the `creates` workload. No release had it.
 
 **How it showed.** A transaction made a collection, another router read the name, and the transaction then added a TTL index. An insert through the other router did not wait for

@@ -1,5 +1,7 @@
 # A growth that was called off went on when its members were restarted
 
+*2027-01-09 · replication · fixed*
+
 **Found by** the independent check of the core at 0.3.0, as a lead, and shown by the third check of the core, 2027-01-09.
 
 **How it showed.** Members 4 and 5 were seated, and removed before they had passed the gate. Their supervisor started them again on the same directories, and the group grew after all.
