@@ -125,3 +125,14 @@ def test_a_copy_of_a_series_sorts_only_if_its_original_did(tmp_path):
                 db[name].aggregate([{"$out": name}])
                 db[name].insert_one({"at": NOW, "reefer": UNSORTED})
                 assert series(db[name]) == {json.dumps(reefer): count} and db[name].options() == {"timeseries": SERIES}
+
+
+@pytest.mark.parametrize("options", [{}, {"timeseries": SERIES, "keepMetaOrder": True}])
+def test_a_dropped_series_sorts_nothing_for_its_successor(cluster, db, options):
+    with cluster.router(0) as operator, cluster.router(1) as writer:
+        readings = writer[db.name].create_collection("readings", timeseries=SERIES)
+        readings.insert_one({"at": NOW})
+        operator[db.name].readings.drop()
+        operator[db.name].command("create", "readings", **options)
+        readings.insert_many({"at": NOW, "reefer": UNSORTED} for _ in range(3))
+        assert series(readings) == {json.dumps(UNSORTED): 3}

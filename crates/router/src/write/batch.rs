@@ -311,13 +311,11 @@ impl Operation {
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
             let origin = if self.write_options.allows_twins { Origin::Restored } else { Origin::Written };
-            let path = checked.and_then(|()| {
-                if search {
-                    Ok(Path::Search)
-                } else {
-                    write.path(route, id.is_some(), origin, || self.worker.object_id())
-                }
-            });
+            let checked = checked
+                .and_then(|()| if search { Ok(()) } else { write.make_storable(origin, || self.worker.object_id()) });
+            let sorted = write.sorted(route).map(Box::new);
+            let write = sorted.as_deref().unwrap_or(write);
+            let path = checked.and_then(|()| if search { Ok(Path::Search) } else { write.path(route, id.is_some()) });
             let path = path.and_then(|path| match path {
                 Path::Many if self.retryable_id().is_some() => {
                     Err(Cause::new(Code::InvalidOptions, "Cannot use retryable writes with multi=true or limit=0"))
@@ -417,12 +415,14 @@ impl Operation {
     async fn post_ahead(&self, batch: &mut Batch, route: &Arc<Route>) -> Result<(), Cause> {
         let first = batch.order.first_unsent();
         batch.posted_until = batch.writes.len().min(first + POSTED_AHEAD);
-        let documents = batch.writes[first..batch.posted_until].iter().filter_map(|write| match write {
-            WriteOp::Insert(document) if field(trusted(document), "_id").is_some() => Some(trusted(document)),
-            _ => None,
-        });
-        let meter = WorkMeter::start();
-        let postings = documents.flat_map(|document| route.postings(document, &meter)).collect();
+        let (meter, mut postings) = (WorkMeter::start(), Vec::new());
+        for write in &batch.writes[first..batch.posted_until] {
+            if let WriteOp::Insert(document) = write.sorted(route).as_ref().unwrap_or(write)
+                && field(trusted(document), "_id").is_some()
+            {
+                postings.extend(route.postings(trusted(document), &meter));
+            }
+        }
         Fault::unless_moved(self.poster.post(self, route, postings).await).map(drop)
     }
 
@@ -455,15 +455,16 @@ impl Operation {
 impl Batch {
     /// A write whose range has moved may have met the `_id` of a later one, which should have been the one to fail.
     fn check_duplicates(&self, route: &Route) -> Result<(), Cause> {
-        let may_reach = |index: usize, group| match &self.writes[index] {
-            WriteOp::Insert(document) => route.owner(trusted(document)) == Ok(group),
-            WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
-                let bound = route.binding().bind(query);
-                route
-                    .owners(trusted(&bound.as_ref().unwrap_or(query).filter))
-                    .is_ok_and(|owners| owners.contains(&group))
-            }
-        };
+        let may_reach =
+            |index: usize, group| match self.writes[index].sorted(route).as_ref().unwrap_or(&self.writes[index]) {
+                WriteOp::Insert(document) => route.owner(trusted(document)) == Ok(group),
+                WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
+                    let bound = route.binding().bind(query);
+                    route
+                        .owners(trusted(&bound.as_ref().unwrap_or(query).filter))
+                        .is_ok_and(|owners| owners.contains(&group))
+                }
+            };
         let is_duplicate = |it: &&WriteOutcome| it.result.as_ref().is_err_and(|cause| cause.code == Code::DuplicateKey);
         let mut duplicates = self.outcomes.iter().filter(is_duplicate).map(|outcome| outcome.index);
         if duplicates.any(|index| self.order.overtaken_in(index).any(|group| may_reach(index, group))) {

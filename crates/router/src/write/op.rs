@@ -77,20 +77,22 @@ impl WriteOp {
         }
     }
 
-    /// With what it takes from its collection's definition. Nothing if it is complete as it is.
-    pub(super) fn bound(&mut self, route: &Route) -> Option<Self> {
+    /// An update or a delete, with what it takes from its collection's definition. Nothing if it is complete as it is.
+    pub(super) fn bound(&self, route: &Route) -> Option<Self> {
         let bound = self.with_bound_query(route);
-        let Some(meta_field) = route.binding().meta_field() else { return bound };
-        if let WriteOp::Insert(document) = self {
-            // In place, since any `_id` that it is then given must last for the next route.
-            *document = meta_field.sort_measurement(trusted(document))?.into_bytes().into();
-            return None;
-        }
+        let Some(meta_field) = route.binding().meta_field().filter(|_| self.query().is_some()) else { return bound };
         let mut write = bound.unwrap_or_else(|| self.clone());
         if let WriteOp::Update { update, .. } = &mut write {
             *update = meta_field.sorting_update(trusted(update)).into_bytes().into();
         }
         Some(write)
+    }
+
+    /// An insert as this collection stores it, if that differs. It is a copy, since the next route may be another collection's.
+    pub(super) fn sorted(&self, route: &Route) -> Option<Self> {
+        let WriteOp::Insert(document) = self else { return None };
+        let sorted = route.binding().meta_field()?.sort_measurement(trusted(document))?;
+        Some(WriteOp::Insert(sorted.into_bytes().into()))
     }
 
     /// As `Binding::bind`, after `Query::measured`. A query that fails that fails wherever it is parsed.
@@ -193,24 +195,21 @@ impl WriteOp {
         Ok(())
     }
 
-    /// Also makes an insert's document fit to store.
-    pub(super) fn path(
-        &mut self,
-        route: &Route,
-        leaves_receipt: bool,
-        origin: Origin,
-        new_id: impl FnOnce() -> [u8; 12],
-    ) -> Result<Path, Cause> {
+    pub(super) fn make_storable(&mut self, origin: Origin, new_id: impl FnOnce() -> [u8; 12]) -> Result<(), Cause> {
+        if let WriteOp::Insert(document) = self
+            && let Cow::Owned(fit) = storable_as(origin, trusted(document), || ObjectId::from_bytes(new_id()))?
+        {
+            *document = fit.into_bytes().into();
+        }
+        Ok(())
+    }
+
+    pub(super) fn path(&self, route: &Route, leaves_receipt: bool) -> Result<Path, Cause> {
         // An upsert's new document may belong to a group other than those that could hold a match. And a receipt must
         // be where a repeat will look, even if the filter has more targets by then.
         let needs_whole_key = leaves_receipt || self.is_upsert();
         let group = match self {
-            WriteOp::Insert(document) => {
-                if let Cow::Owned(fit) = storable_as(origin, trusted(document), || ObjectId::from_bytes(new_id()))? {
-                    *document = fit.into_bytes().into();
-                }
-                Some(route.owner(trusted(document))?)
-            }
+            WriteOp::Insert(document) => Some(route.owner(trusted(document))?),
             WriteOp::Update { multi: true, .. } | WriteOp::Delete { multi: true, .. } => return Ok(Path::Many),
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } if needs_whole_key => {
                 route.pinned_owner(trusted(&query.filter))?
