@@ -136,3 +136,19 @@ def test_a_dropped_series_sorts_nothing_for_its_successor(cluster, db, options):
         operator[db.name].command("create", "readings", **options)
         readings.insert_many({"at": NOW, "reefer": UNSORTED} for _ in range(3))
         assert series(readings) == {json.dumps(UNSORTED): 3}
+
+
+@pytest.mark.waybill_only
+def test_an_item_of_a_series_is_picked_by_its_value_as_it_was_written(db):
+    readings = db.create_collection("readings", timeseries=SERIES)
+    other, item = {"place": 0}, {"place": UNSORTED}
+    readings.insert_one({"at": NOW, "reefer": [other, item], "log": [item]})
+    assert readings.count_documents({"reefer": {"$elemMatch": {"$nor": [other, {"$and": [item]}]}}}) == 0
+    for match, projection in [({"reefer.place": UNSORTED}, {"reefer.$": 1}), ({}, {"reefer": {"$elemMatch": item}})]:
+        for sort in (None, [("at", -1)]):
+            assert readings.find_one(match, projection, sort=sort)["reefer"] == [item]
+        assert readings.find_one_and_update(match, {"$inc": {"checks": 1}}, projection)["reefer"] == [item]
+    filters = [{"$or": [{"meta.place": UNSORTED}]}, {"plain.place": UNSORTED}]
+    readings.update_one({}, {"$set": {"reefer.$[meta].seen": 1, "log.$[plain].seen": 1}}, array_filters=filters)
+    readings.update_one({"reefer.seen": 1, "log.seen": 1}, {"$pull": {"reefer": {"$or": [item]}}})
+    assert readings.find_one()["reefer"] == [other]

@@ -5,7 +5,7 @@ use bson::{RawDocument, rawdoc};
 use waybill_document::{
     Cap, Collation, Filter, IndexSpec, KeyPattern, KeyRange, MetaField, Result, compare, field, trusted,
 };
-use waybill_protocol::Query;
+use waybill_protocol::{Document, Query};
 
 use crate::CollectionEntry;
 use crate::fields::shared;
@@ -53,6 +53,11 @@ impl Binding {
         let sorted = self.meta_field().and_then(|field| field.sort_filter(trusted(&query.filter)));
         let sorted = sorted.map(|filter| Query { filter: shared(&filter), ..query.clone() });
         self.bind_joined(sorted.as_ref().unwrap_or(query)).or(sorted)
+    }
+
+    /// Likewise.
+    pub fn bind_projection(&self, projection: &Document) -> Option<Document> {
+        self.meta_field()?.sort_projection(trusted(projection)).map(|sorted| shared(&sorted))
     }
 
     /// As `bind`, but it keeps its values as they are, since a join may compare them again itself.

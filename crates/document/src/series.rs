@@ -4,11 +4,13 @@
 //! Invariant: a collection sorts all that it stores or nothing, for as long as it lasts. Sorting changes shard keys and the
 //! meaning of a pair of coordinates, so it never begins among measurements that were stored as they were written.
 
+use std::collections::BTreeMap;
+
 use bson::{RawDocument, RawDocumentBuf, cstr, raw::CStr};
 
 use crate::{
-    Update, path,
-    value::{Value, ValueBuf, Writer},
+    Update, path, update,
+    value::{Kind, Value, ValueBuf, Writer},
     work,
 };
 
@@ -25,6 +27,9 @@ enum Role {
     Filters,
     /// What one of the field's paths must pass or be given: a value, or operators.
     Operand,
+    /// The branches of `$and`, `$or` or `$nor`, where they test an item of the field.
+    Operands,
+    Projection,
     Statement,
     UpdateOperators,
     Sorted,
@@ -74,10 +79,37 @@ impl MetaField {
         self.sort(filter, Role::Clauses)
     }
 
+    /// Those of its `$elemMatch`.
+    pub fn sort_projection(&self, projection: &RawDocument) -> Option<RawDocumentBuf> {
+        self.sort(projection, Role::Projection)
+    }
+
     /// A statement, as in `Update::parse`, that sorts whatever it makes.
     pub fn sorting_update(&self, statement: &RawDocument) -> RawDocumentBuf {
-        let (sorted, name) = (self.sort(statement, Role::Statement), ValueBuf::from(&*self.0));
+        let (mut sorted, name) = (self.sort(statement, Role::Statement), ValueBuf::from(&*self.0));
+        if let Some(filters) = self.sort_array_filters(statement.into()) {
+            sorted = Some(path::with(sorted.as_deref().unwrap_or(statement).into(), "arrayFilters", filters.view()));
+        }
         path::with(sorted.as_deref().unwrap_or(statement).into(), Update::META_FIELD, name.view())
+    }
+
+    /// Those whose identifiers pick items within the field, and nowhere else.
+    fn sort_array_filters(&self, statement: Value) -> Option<ValueBuf> {
+        let filters = Some(statement.get("arrayFilters")).filter(|it| it.kind == Kind::Array)?;
+        let operators = Some(statement.get("u")).filter(|it| it.is_operator())?;
+        let mut is_within = BTreeMap::new();
+        for (path, _) in operators.fields().filter(|it| it.1.is_document()).flat_map(|it| it.1.fields()) {
+            for identifier in path.split('.').filter_map(update::identifier) {
+                *is_within.entry(identifier).or_insert(true) &= path::is_within(path, &self.0);
+            }
+        }
+        let mut out = Writer::new();
+        for (place, filter) in filters.fields() {
+            let identifier = identifier_of(filter).filter(|it| is_within.get(it) == Some(&true));
+            let sorted = identifier.and_then(|it| Self::named(it).sort_filter(filter.document()?));
+            out.field(place, sorted.as_ref().map_or(filter, Value::from));
+        }
+        Some(ValueBuf::new(Kind::Array, &[out.finish().as_bytes()]))
     }
 
     /// Whether the side of this bound that a shard key is on can depend on the order of its names.
@@ -123,11 +155,23 @@ impl MetaField {
             (Role::Clauses, "$and" | "$or" | "$nor") => Role::Filters,
             (Role::Clauses, _) if path::is_within(name, &self.0) => operand,
             (Role::Filters, _) | (Role::UpdateOperators, "$addToSet" | "$pull" | "$pullAll") => Role::Clauses,
-            (Role::Operand, "$eq" | "$ne" | "$in" | "$nin" | "$all" | "$each") | (Role::Sorted, _) => Role::Sorted,
-            (Role::Operand, "$not" | "$elemMatch") => Role::Operand,
+            (Role::Operand, "$eq" | "$ne" | "$in" | "$nin" | "$all" | "$each" | "$id") | (Role::Sorted, _) => {
+                Role::Sorted
+            }
+            (Role::Operand, "$not" | "$elemMatch") | (Role::Operands, _) => Role::Operand,
+            (Role::Operand, "$and" | "$or" | "$nor") => Role::Operands,
             (Role::Operand, _) if !name.starts_with('$') => operand,
+            (Role::Projection, _) if path::is_within(name, &self.0) && value.get("$elemMatch").is_document() => operand,
             (Role::Statement, "u") if value.is_operator() => Role::UpdateOperators,
             _ => Role::Other,
         }
     }
+}
+
+/// Every path of an array filter begins with it.
+fn identifier_of<'a>(filter: Value<'a>) -> Option<&'a str> {
+    Some(filter).filter(|it| it.is_document())?.fields().find_map(|(name, value)| match name {
+        "$and" | "$or" | "$nor" if value.is_container() => value.fields().find_map(|it| identifier_of(it.1)),
+        _ => name.split('.').next().filter(|root| !root.starts_with('$')),
+    })
 }

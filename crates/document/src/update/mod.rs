@@ -12,6 +12,7 @@ mod splice;
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
 
 use self::modifications::Modifications;
+pub(crate) use self::positional::identifier;
 use crate::{
     Collation, DOCUMENT_BYTES_MAX, Error, Filter, MetaField, Result,
     filter::{Condition, for_each_expression},

@@ -81,7 +81,7 @@ pub(super) fn is_positional(path: &str) -> bool {
     path.as_bytes().contains(&b'$') && path.split('.').any(|name| name == "$" || identifier(name).is_some())
 }
 
-fn identifier(name: &str) -> Option<&str> {
+pub(crate) fn identifier(name: &str) -> Option<&str> {
     work::charge(8 + name.len() / 4);
     name.strip_prefix("$[")?.strip_suffix(']')
 }

@@ -113,6 +113,8 @@ pub struct Operation {
     pub collation: Option<Collation>,
     /// The default of the first collection that it has read since this was cleared, or of the last that it has written to.
     pub(crate) met_collation: Option<Collation>,
+    /// The route that its last batch of writes ended with.
+    pub(crate) written_by: Option<Arc<Route>>,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
     pub tenant: Option<Tenant>,
     /// Absent for the router's own work.
@@ -286,6 +288,7 @@ impl Operations {
             is_exhaust: false,
             collation: None,
             met_collation: None,
+            written_by: None,
             tenant: None,
             cost: None,
             borrower: OnceCell::new(),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_catalog::Buckets;
+use waybill_catalog::Route;
 use waybill_document::{
     Code, Collation, DOCUMENT_BYTES_MAX, Filter, FirstOfEach, PARSED_GROWTH, PatternMeter, Projection, Sort, Source,
     bounded, field, trusted,
@@ -192,7 +193,7 @@ impl Operation {
         };
         let yields = saving.applied_to(yields);
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
-        let unbound_bytes = query.filter.len();
+        let unbound = query.filter.clone();
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
         let beyond = match skip {
             ..SKIP_IN_GROUP_MIN => None,
@@ -207,9 +208,10 @@ impl Operation {
             return rarely(|| self.found(namespace, find, Saving::None, first_batch, inherits)).await;
         }
         if let (Some(kept), Some(asked), Some(scan)) = (&mut projection, &asked, &scan)
-            && scan.query().filter.len() != unbound_bytes
+            && let bound = scan.route.binding().bind_projection(asked)
+            && (bound.is_some() || scan.query().filter != unbound)
         {
-            (kept.0, kept.1) = scan.query().parsed_projection(asked)?;
+            (kept.0, kept.1) = scan.query().parsed_projection(bound.as_ref().unwrap_or(asked))?;
         }
         Ok(Found { scan, skip: unskipped, limit, projection, pages: None })
     }
@@ -230,7 +232,8 @@ impl Operation {
         }
         let counting = ScanPlan { yields: Yield::Total, first_page: skip as u32, ..plan.clone() };
         let Some(scan) = self.scan(namespace, counting, inherits).await? else { return Ok(None) };
-        scan.go_on_as(self, plan.yields.clone(), plan.first_page - skip as u32).await
+        let yields = bound_yields(plan.yields.clone(), &scan.route);
+        scan.go_on_as(self, yields, plan.first_page - skip as u32).await
     }
 
     /// `None` if there is no such collection.
@@ -244,7 +247,7 @@ impl Operation {
                     plan.query.filter = shared(Collation::SIMPLE.attach(filter));
                 }
                 let Some(query) = self.bind(&route, plan.query, inherits == Inherits::Nothing).await? else { continue };
-                plan.query = query;
+                (plan.query, plan.yields) = (query, bound_yields(plan.yields, &route));
                 if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await).transpose() {
                     self.met_collation.get_or_insert(default);
                     return scan.map(Some);
@@ -267,6 +270,11 @@ impl Operation {
         }
         Ok(None)
     }
+}
+
+fn bound_yields(yields: Yield, route: &Route) -> Yield {
+    let Yield::Projected(projection) = &yields else { return yields };
+    route.binding().bind_projection(projection).map_or(yields, Yield::Projected)
 }
 
 pub(super) fn values_at(path: &str) -> Result<Yield, Cause> {

@@ -26,7 +26,7 @@ const PAGE_DOCUMENTS: u32 = 1000;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
 pub(crate) struct Scan {
-    route: Arc<Route>,
+    pub(super) route: Arc<Route>,
     plan: ScanPlan,
     sort: Option<Sort>,
     /// All of the streams, if they had to be sorted here. Each key ends with its document's group.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_catalog::{Route, Stage};
-use waybill_document::{Code, Collation, Origin, WorkMeter, field, trusted};
-use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
+use waybill_document::{Code, Origin, WorkMeter, field, trusted};
+use waybill_protocol::{Change, Document, Query, Statement, StatementResult, TransactionId};
 
 use super::haul::Haul;
 use super::op::{Applied, Path, WriteOp, WriteOutcome};
@@ -172,11 +172,11 @@ impl Operation {
 
         if let Some(route) = &routed_by {
             batch.check_duplicates(route)?;
-            self.met_collation = Some(route.binding().collation());
         }
         if self.transaction().is_some_and(Transaction::lacks_voter) {
-            rarely(|| self.name_witnesses(routed_by, batch.writes.last())).await?;
+            rarely(|| self.name_witnesses(routed_by.clone(), batch.writes.last())).await?;
         }
+        self.written_by = routed_by;
 
         self.haul = batch.haul;
         let mut outcomes = batch.outcomes;
@@ -439,9 +439,10 @@ impl Operation {
             .map_or(Ok(()), |cause| Err(cause.clone()))
     }
 
-    /// The default of the collection that it has just written to.
-    pub fn written_collation(&self) -> Collation {
-        self.met_collation.unwrap_or_default()
+    /// A query and its projection, bound to the collection that has just been written to.
+    pub fn bound_as_written(&self, query: Query, projection: Document) -> (Query, Document) {
+        let Some(binding) = self.written_by.as_deref().map(Route::binding) else { return (query, projection) };
+        (binding.bind(&query).unwrap_or(query), binding.bind_projection(&projection).unwrap_or(projection))
     }
 
     pub fn retryable_id(&self) -> Option<TransactionId> {

@@ -2,7 +2,7 @@
 
 use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_catalog::Action;
-use waybill_document::{Code, Collation, Error, Variables, field, is_timed, timeless_clauses, trusted};
+use waybill_document::{Code, Error, Variables, field, is_timed, timeless_clauses, trusted};
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
@@ -208,11 +208,9 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     match (applied.image, shown) {
         (None, _) => call.reply.null("value"),
         (Some(image), Shown::Whole) => call.reply.document("value", &image),
-        (Some(image), Shown::Projected { fields, mut query, is_timed }) => {
+        (Some(image), Shown::Projected { fields, query, is_timed }) => {
             let is_own = is_timed && operation.retryable_id().is_some();
-            if Collation::of_filter(trusted(&query.filter)).is_none() {
-                query.filter = operation.written_collation().attach(trusted(&query.filter)).into_bytes().into();
-            }
+            let (query, fields) = operation.bound_as_written(query, fields);
             let (projection, filter) = query.parsed_projection(&fields)?;
             let value = projection.apply(trusted(&image), &filter).map_err(|it| if is_own { unshown(&it) } else { it });
             call.reply.document("value", value?.as_bytes())
@@ -241,7 +239,7 @@ pub(super) enum Shown {
     Whole,
     Projected {
         fields: Document,
-        /// Without its collection's collation, which is known only once the write has run.
+        /// Not yet bound to its collection, which is known only once the write has run.
         query: Query,
         is_timed: bool,
     },
