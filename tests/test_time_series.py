@@ -152,3 +152,11 @@ def test_an_item_of_a_series_is_picked_by_its_value_as_it_was_written(db):
     readings.update_one({}, {"$set": {"reefer.$[meta].seen": 1, "log.$[plain].seen": 1}}, array_filters=filters)
     readings.update_one({"reefer.seen": 1, "log.seen": 1}, {"$pull": {"reefer": {"$or": [item]}}})
     assert readings.find_one()["reefer"] == [other]
+
+
+@pytest.mark.waybill_only
+def test_the_event_of_a_series_creation_makes_a_copy(db):
+    with db.watch(show_expanded_events=True) as stream:
+        readings = db.create_collection("readings", timeseries=SERIES)
+        db.command("create", "copy", **next(stream)["operationDescription"])
+    assert db.copy.options() == readings.options()

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
-use waybill_document::{Cap, Code, is_well_formed, trusted};
+use waybill_document::{Cap, Code, MetaField, is_well_formed, trusted};
 use waybill_protocol::{
     ChangeKind, ChangeRecord, CollectionId, Document, GroupIncarnation, IMAGES_OPTION, Position, SessionId, Timestamp,
     TransactionId, decode,
@@ -251,7 +251,9 @@ fn show_definition(mut event: RawDocumentBuf, change: &DefinitionChange, present
         _ => {}
     }
     if let Some(description) = change.description.as_ref().filter(|_| presentation.is_expanded) {
-        event.append(cstr!("operationDescription"), description);
+        // A restore needs the options as they are stored, and anyone else as `create` takes them.
+        let listed = (!presentation.is_for_backup).then(|| MetaField::marking(description, false));
+        event.append(cstr!("operationDescription"), listed.as_ref().unwrap_or(description));
     }
     if let (DefinitionKind::Modify { state }, true) = (&change.kind, presentation.is_for_backup) {
         event.append(cstr!("stateAfterChange"), state);
