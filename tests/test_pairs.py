@@ -13,7 +13,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Cluster, eventually, shard
+from harness import Cluster, shard
 from pymongo import DeleteOne, InsertOne, UpdateOne
 from pymongo.errors import BulkWriteError, OperationFailure
 
@@ -224,8 +224,7 @@ def rename(case):
 @among(EVENTS)
 def election(case):
     for group in GROUPS:
-        # It is refused while the group is electing, or no backup has caught up.
-        eventually(lambda group=group: case.admin.command("stepDownPrimary", group, check=False)["ok"], f"{group} hands over")
+        case.admin.command("stepDownPrimary", group)
 
 
 def is_offered(kind, index, write, is_transaction, _event):
