@@ -17,6 +17,9 @@ use crate::definition::Definition;
 
 /// Of one side's documents. More are taken in halves.
 const BYTES_MAX: usize = 32 << 20;
+/// Of a transaction's documents, times their indexes. Any few bytes may make a key, and transactions that together overfill
+/// MongoDB's cache get no error, but all stall.
+const INDEXED_BYTES_MAX: usize = 256 << 10;
 
 /// Threads that keep their connections from one batch to the next.
 pub(super) struct Mirrors(Sender<(Job, Sender<Result<Unsettled>>)>);
@@ -37,6 +40,7 @@ struct Mirror {
     source: Client,
     target: Client,
     allows_twins: bool,
+    uses_transactions: bool,
 }
 
 impl Mirrors {
@@ -51,8 +55,9 @@ impl Mirrors {
                 let (source, mut target) = (Client::new(&sides[0], number)?, Client::new(&sides[1], number)?);
                 // So the next run makes void whatever this thread leaves on its way.
                 target.join_changes(SCRATCH)?;
+                let uses_transactions = session.is_some();
                 session.into_iter().for_each(|Exact(session)| target.write_in_transactions(session));
-                let mut mirror = Mirror { source, target, allows_twins };
+                let mut mirror = Mirror { source, target, allows_twins, uses_transactions };
                 loop {
                     let (job, outcome) = jobs.lock().recv()?;
                     *mirror.source.signed_time() = job.signed_time;
@@ -94,9 +99,14 @@ impl Mirror {
         }
         // An update could not always give a document its new shard key, nor two documents each other's unique keys.
         let names = (collection.database.as_str(), collection.name.as_str());
-        self.target
-            .delete_each(names, stale.iter().map(|document| exactly(collection, document)).collect::<Result<_>>()?)?;
-        let mut unsettled = self.insert(names, &missing)?;
+        let indexes = if self.uses_transactions { collection.secondary_indexes().count() } else { 0 };
+        for some in parts(&stale, indexes) {
+            self.target.delete_each(names, some.iter().map(|it| exactly(collection, it)).collect::<Result<_>>()?)?;
+        }
+        let mut unsettled = Vec::new();
+        for some in parts(&missing, indexes) {
+            unsettled.extend(self.insert(names, some)?);
+        }
 
         let held = fetch(&mut self.target, collection, ids, None)?.unwrap_or_default();
         for id in lacking(&held, &wanted).into_iter().chain(lacking(&wanted, &held)).map(|it| id_of(it)) {
@@ -120,6 +130,17 @@ impl Mirror {
         }
         Ok(refused)
     }
+}
+
+/// Each is one document, or is within `INDEXED_BYTES_MAX`.
+fn parts<'a>(documents: &'a [&RawDocumentBuf], indexes: usize) -> impl Iterator<Item = &'a [&'a RawDocumentBuf]> {
+    let mut bytes = 0;
+    documents.chunk_by(move |last, next| {
+        bytes += last.as_bytes().len();
+        let has_room = (bytes + next.as_bytes().len()) * indexes <= INDEXED_BYTES_MAX;
+        bytes *= usize::from(has_room);
+        has_room
+    })
 }
 
 /// `None` if there are several `ids`, and their documents are too large to hold.
