@@ -13,30 +13,43 @@ use super::{LossRecords, Routing};
 use crate::error::{Cause, Result};
 use crate::runtime::lock;
 
-/// Each group's addresses, which of them have been removed, and whether any has been in a key zone.
 #[derive(Default)]
-pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>, Mutex<BTreeSet<GroupId>>, AtomicBool);
+pub(crate) struct Directory {
+    /// As they were last listed.
+    entries: Mutex<BTreeMap<GroupId, GroupEntry>>,
+    removed: Mutex<BTreeSet<GroupId>>,
+    has_had_key_zones: AtomicBool,
+}
 
 impl Directory {
     pub(crate) fn is_removed(&self, group: GroupId) -> bool {
-        lock(&self.1).contains(&group)
+        lock(&self.removed).contains(&group)
     }
 
     /// Removed ones too, since they still vote.
     pub(crate) fn groups(&self) -> Vec<GroupId> {
-        lock(&self.0).keys().copied().collect()
+        lock(&self.entries).keys().copied().collect()
     }
 
     pub(super) fn correct(&self, group: GroupId, membership: &Membership) {
-        lock(&self.0).entry(group).and_modify(|addresses| *addresses = membership.correct(addresses));
+        lock(&self.entries).entry(group).and_modify(|it| it.addresses = membership.correct(&it.addresses));
     }
 
     pub(super) fn note_key_zones(&self, has_any: bool) {
-        self.2.fetch_or(has_any, Ordering::Relaxed);
+        self.has_had_key_zones.fetch_or(has_any, Ordering::Relaxed);
+    }
+
+    /// Of those that have not been removed.
+    fn first_not_among(&self, listed: &[GroupEntry]) -> Option<GroupEntry> {
+        let group = self
+            .groups()
+            .into_iter()
+            .find(|&group| !self.is_removed(group) && listed.iter().all(|it| it.id != group))?;
+        lock(&self.entries).get(&group).cloned()
     }
 
     fn has_all(&self, groups: &[GroupId]) -> bool {
-        let known = lock(&self.0);
+        let known = lock(&self.entries);
         groups.iter().all(|group| known.contains_key(group))
     }
 }
@@ -45,7 +58,9 @@ impl Routing {
     /// By what is cached. A name that has no route may be a view's, or stand for a command on several collections.
     pub fn may_be_zoned(&self, namespace: &str) -> bool {
         let route = self.process().routes.get(namespace);
-        route.map_or(self.process().directory.2.load(Ordering::Relaxed), |route| route.entry().is_zoned())
+        route.map_or(self.process().directory.has_had_key_zones.load(Ordering::Relaxed), |route| {
+            route.entry().is_zoned()
+        })
     }
 
     /// Fresh from the catalog, in order, without those that have been removed.
@@ -64,8 +79,8 @@ impl Routing {
         self.process().routes.note_listing(last_route);
         assert!(self.key().is_some(), "{} groups would be known before the cluster's key", entries.len());
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
-        lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));
-        lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
+        lock(&self.process().directory.removed).extend(removed.map(|entry| entry.id));
+        lock(&self.process().directory.entries).extend(entries.iter().map(|entry| (entry.id, entry.clone())));
         self.process().directory.note_key_zones(entries.iter().any(|entry| !entry.key_zones_ever.is_empty()));
         self.dial_new_groups();
         entries.retain(|entry| entry.standing != Standing::Removed);
@@ -76,15 +91,32 @@ impl Routing {
     /// other groups, as any does that has not heard.
     async fn read_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         loop {
-            let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
-            let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
-            let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+            let mut entries = self.read_all_groups().await?;
             entries.sort_by_key(|entry| entry.id);
             let successors = entries.iter().filter(|it| it.is_successor()).map(|it| (it.id, it.group_incarnation));
             let is_news = |(id, listed)| self.group_incarnations().of(id).is_some_and(|known| known != listed);
             if !successors.clone().any(is_news) || Box::pin(self.are_ready_for(successors.collect())).await? {
                 return Ok(entries);
             }
+        }
+    }
+
+    /// Any that a vouched catalog has forgotten is first listed again, since statuses and streams ask only those that are.
+    async fn read_all_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
+        let directory = &self.process().directory;
+        loop {
+            let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
+            let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
+            let entries = entries.collect::<Result<Vec<_>, _>>()?;
+            let Some(forgotten) =
+                self.may_catalog_have_forgotten().then(|| directory.first_not_among(&entries)).flatten()
+            else {
+                return Ok(entries);
+            };
+            self.under(None)
+                .with_reserve()
+                .insert_in_catalog(SystemCollection::Groups, forgotten.to_document())
+                .await?;
         }
     }
 
@@ -98,7 +130,7 @@ impl Routing {
     }
 
     pub(crate) fn dial_new_groups(&self) {
-        for (&group, addresses) in lock(&self.process().directory.0).iter() {
+        for (&group, GroupEntry { addresses, .. }) in lock(&self.process().directory.entries).iter() {
             if self.process().directory.is_removed(group) {
                 self.hang_up(group);
             } else {

@@ -368,6 +368,9 @@ fn but_gives_its_ranges_to_no_other_than_the_group_that_has_them() {
         move_site(cluster, 2, "g3");
         crate::claims::remove_group(cluster, 2);
     });
+    (0..3).for_each(|router| cluster.restart_router(router));
+    cluster.pass(10_000);
+    cluster.elect(G2);
     cluster.pass(10_000);
     let found = cluster.run(1, async |it| it.find(find(rawdoc! {})).await);
     assert!(found.ok().is_none_or(|found| found.len() == 3));
@@ -375,4 +378,18 @@ fn but_gives_its_ranges_to_no_other_than_the_group_that_has_them() {
     cluster.pass(10_000);
     assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
     cluster.run(1, async |it| it.begin().await?.create_collection("freight.new").await).unwrap();
+}
+
+#[test]
+fn a_router_lists_again_a_group_that_the_catalog_forgot() {
+    let mut cluster = Cluster::with_stock();
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        cluster.add_group(3);
+        move_site(cluster, 2, "g3");
+    });
+    cluster.restart_router(1);
+    cluster.pass(3000);
+    cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+    cluster.commit(0, id(1), None).unwrap();
+    assert_eq!(cluster.status(1, id(1)), Status::Committed);
 }
