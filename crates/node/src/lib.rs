@@ -352,7 +352,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.primary.as_mut().map(|primary| primary.shard.hot_documents(store, now.instant)).unwrap_or_default()
     }
 
-    /// When its version changes, so may `addresses`.
+    /// When it changes, so may `addresses`.
+    pub fn addresses_revision(&self) -> u64 {
+        self.replica.addresses_revision()
+    }
+
     pub fn membership(&self) -> &Membership {
         self.replica.membership()
     }

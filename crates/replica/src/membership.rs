@@ -22,7 +22,7 @@
 //! Invariant: a node that has been replaced does not come back by the flags that once seated it. On an empty directory those are all
 //! that is left of it, so the group records each replacement, and repeats one only for an application that names the present holder.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, VersionGate, decode};
 use waybill_storage::{
@@ -74,6 +74,9 @@ pub(crate) struct Replacing {
     /// wait at the gate for this node.
     pub(crate) is_replaced: bool,
     dismissed_by: BTreeSet<MemberId>,
+    /// Where other replacements in a lost group are said to be, and how often that has changed.
+    pub(crate) introduced: BTreeMap<MemberId, String>,
+    pub(crate) introductions: u64,
     refusal: Option<Refused>,
     /// The latest that it has applied with.
     invitation: Option<Invitation>,
@@ -95,11 +98,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// As `addresses`, but a lost disk that has heard of no membership tries all that it was given.
     pub fn addresses_to_call(&self) -> Vec<String> {
-        if self.replacing.version == 0 && self.gate.is_lost() {
-            self.config.addresses.clone()
-        } else {
-            self.addresses()
-        }
+        let is_uninformed = self.replacing.version == 0 && self.gate.is_lost();
+        let listed = if is_uninformed { self.config.addresses.clone() } else { self.addresses() };
+        let introduced = |member| {
+            self.replacing.introduced.get(&member).filter(|_| self.membership().replacement(member).is_none()).cloned()
+        };
+        (1..).map(MemberId).zip(listed).map(|(member, listed)| introduced(member).unwrap_or(listed)).collect()
+    }
+
+    /// It rises when `addresses_to_call` changes.
+    pub fn addresses_revision(&self) -> u64 {
+        u64::from(self.replacing.version) + self.replacing.introductions
     }
 
     /// Whether its sender is of this incarnation of the group, and not known to have been replaced.

@@ -5,10 +5,11 @@
 //! replacement's, except that it keeps its disk. Until then its peers may know only its predecessor's address, the next empty
 //! disk in its place would be an applicant, and a build of format 30 would refuse its directory.
 
+use waybill_protocol::MemberId;
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
-use crate::message::Rival;
+use crate::message::{Application, Body, Rival};
 use crate::resize::Size;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
@@ -34,6 +35,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Whether the group is not lost after all: a disk has come back that knows the predecessor's.
     pub(crate) fn must_apply_again(&self, rival: Rival, addresses: &[String]) -> bool {
         self.gate.is_lost() && rival.disk_generation.is_held && self.is_predecessor_in(addresses)
+    }
+
+    /// Two replacements may each list only the other's predecessor, so an empty member passes their applications on.
+    /// That only says where to call. Whom to heed is decided as ever, and a predecessor that is running still calls by itself.
+    pub(crate) fn introduce(&mut self, from: MemberId, application: &Application) {
+        let member = application.member;
+        if self.replacing.version > 0 || self.log().end().index.0 > 0 || !Size::AS_FOUNDED.votes(member) {
+            return;
+        }
+        if from == member {
+            let own = self.config.member;
+            for third in Size::AS_FOUNDED.members().filter(|it| ![own, member].contains(it)) {
+                self.send(third, Body::Apply(Application { invitation: None, ..application.clone() }));
+            }
+        } else if self.group_incarnation().is_none() && member != self.config.member {
+            let known = self.replacing.introduced.insert(member, application.address.clone());
+            self.replacing.introductions += u64::from(known.as_ref() != Some(&application.address));
+        }
     }
 
     /// Called at each tick.

@@ -215,7 +215,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
             Body::Membership(membership) => self.hear_of_membership(membership),
-            Body::Apply(application) => self.handle_application(from, message.disk_generation, application),
+            Body::Apply(application) => {
+                self.introduce(from, &application);
+                self.handle_application(from, message.disk_generation, application)
+            }
             Body::Invite(_) if self.was_added_before(message.membership_version) => {}
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),
@@ -269,12 +272,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.tend_doubt();
         self.settle_remnants();
         self.probe_peers();
+        self.ask_to_be_named();
         self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {
             self.applier.tick(self.config.heartbeat);
             self.request_echoes(overdue);
             self.send_heartbeats();
-            self.ask_to_be_named();
             self.tend_size();
             self.tend_handover();
             self.tend_resync();

@@ -1,6 +1,6 @@
 //! Groups that lose every disk while members have `--replaces`.
 
-use crate::five::{copy_of, reboot_on};
+use crate::five::{copy_of, cut, reboot_on};
 use crate::harness::{ALL, Group};
 
 #[test]
@@ -90,5 +90,26 @@ fn a_founder_is_named_though_its_peers_never_listed_its_predecessor() {
         start_first_as_replacement(&mut group, true);
         group.settle();
         assert!(ALL.into_iter().all(|member| group.status(member).members[0] == "new"));
+    }
+}
+
+#[test]
+fn two_replacements_find_each_other_through_the_third_member() {
+    for bootstrap in [false, true] {
+        let mut group = Group::unformed(1, |config| config.bootstrap = bootstrap);
+        cut(&mut group, &[0], &[1]);
+        group.start(2);
+        start_first_as_replacement(&mut group, true);
+        group.config.replaces = Some(std::mem::replace(&mut group.config.addresses[1], "newer".to_owned()));
+        group.config.began_as_replacement = true;
+        group.start(1);
+        group.run(1000);
+        for member in [0, 1] {
+            assert_eq!(group.replica(member).addresses_to_call(), ["new", "newer", "member-3"]);
+        }
+        group.heal();
+        group.run(3000);
+        assert!(bootstrap || group.vouch(2));
+        group.settle();
     }
 }

@@ -117,7 +117,7 @@ impl EventLoop {
             while self.report_unsent(now) {
                 self.carry_out_effects();
             }
-            self.peers.arrange_calls(instant, &mut lock(&self.links), self.core.membership().version(), || {
+            self.peers.arrange_calls(instant, &mut lock(&self.links), self.core.addresses_revision(), || {
                 self.core.addresses()
             });
             if self.core.is_retired() {

@@ -18,8 +18,8 @@ pub(super) struct Peers {
     links: BTreeMap<MemberId, BTreeSet<LinkId>>,
     /// What the node on each link has said that it requires.
     formats: BTreeMap<LinkId, u32>,
-    /// The membership that the calls were last arranged for, unless a link has come or gone since.
-    arranged_for: Option<u32>,
+    /// The revision of the addresses that the calls were last arranged for, unless a link has come or gone since.
+    arranged_for: Option<u64>,
 }
 
 impl Peers {
@@ -55,10 +55,10 @@ impl Peers {
         &mut self,
         now: Instant,
         links: &mut Links,
-        membership_version: u32,
+        revision: u64,
         addresses: impl FnOnce() -> Vec<String>,
     ) {
-        if self.arranged_for.replace(membership_version) == Some(membership_version) {
+        if self.arranged_for.replace(revision) == Some(revision) {
             return;
         }
         let addresses = addresses();
