@@ -23,7 +23,8 @@ One new check helped most: no sound disk may be taken for lost, whether or not t
 
 Those four voters could in principle go on, since both sound ones hold the entry for the next change. Nobody can show that it was committed, so that would be a new way to adopt a membership. It was not built.
 
-After the fixes, seeds 0 to 39,999 all passed. The suite runs 200, in four seconds on four cores; `SEEDS=first..end` runs others.
+After the fixes, seeds 0 to 39,999 all passed. Seed 41,210 then left four voters of which a sound one and the two lost ones all asked for an operator, and the walk vouched only for the first. It now goes on to the next.
+The suite runs 200, in four seconds on four cores; `SEEDS=first..end` runs others.
 
 **The second reading of the correction.** The uncorrected checker is in no commit, so `may_vote_under` was read as it stands. It is right. It leaves a node out of a membership's majority in two cases.
 

@@ -419,7 +419,8 @@ fn begin(seed: u64) -> Walk {
 fn run(seed: u64) {
     let mut walk = Walk { is_traced: std::env::var_os("TRACE").is_some(), ..begin(seed) };
     (0..STEPS).for_each(|_| walk.step());
-    let recovers = walk.mend(1000) || walk.vouch_among_four() && walk.mend(1000);
+    // Both sound disks may ask for an operator, and then a lost one.
+    let recovers = walk.mend(1000) || (0..3).any(|_| walk.vouch_among_four() && walk.mend(1000));
     assert!(recovers, "the group does not recover: {:#?}", walk.machines);
 }
 
