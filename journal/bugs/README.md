@@ -34,6 +34,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Nested code in a validator stopped every backup](backups/bug-nested_code_in_a_validator_stops_all_backups.md) | 2027-01-05 | fixed |
 | [One deep validator stopped every backup](backups/bug-one_validator_stops_all_backups.md) | 2027-01-05 | fixed |
 | [One view made a whole backup unrestorable](backups/bug-one_view_makes_backup_unrestorable.md) | 2027-01-05 | fixed |
+| [A backup forgot a loss once its collection was replaced](backups/bug-backup_forgets_a_loss_once_its_collection_is_replaced.md) | 2027-01-09 | fixed |
+| [A backup from between a loss and its repair called half of a transaction committed](backups/bug-backup_between_a_loss_and_its_repair_calls_half_committed.md) | 2027-01-09 | fixed |
+| [A backup that followed a copy's restore vouched for a lost transaction](backups/bug-backup_after_a_copys_restore_vouches_for_a_lost_transaction.md) | 2027-01-09 | fixed |
+| [A backup that overlapped a repair called half of a transaction committed](backups/bug-backup_that_overlaps_a_repair_calls_half_committed.md) | 2027-01-09 | fixed |
 | [A bad CSV row had the wrong number after blank lines](backups/bug-import_reports_the_wrong_csv_row_after_blank_lines.md) | 2027-01-09 | fixed |
 | [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
 | [A broken connection emptied MongoDB's time series](backups/bug-import_drop_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
@@ -59,6 +63,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A lost reply failed the import of a time series](backups/bug-lost_reply_fails_the_import_of_a_time_series.md) | 2027-01-09 | fixed |
 | [A migration ended while MongoDB was running a `$out`](backups/bug-migration_ends_when_mongodb_is_running_an_out.md) | 2027-01-09 | fixed |
 | [A migration never resumed after a new index](backups/bug-migration_never_resumes_after_a_new_index.md) | 2027-01-09 | fixed |
+| [A migration never resumed after a restore in its source was given up](backups/bug-migration_never_resumes_after_its_sources_restore_is_given_up.md) | 2027-01-09 | fixed |
 | [A migration never resumed after unique keys were renumbered](backups/bug-migration_never_resumes_after_unique_keys_are_renumbered.md) | 2027-01-09 | fixed |
 | [A migration never resumed after views were redefined](backups/bug-migration_never_resumes_after_views_are_redefined.md) | 2027-01-09 | fixed |
 | [A migration refused a time series whose index was renamed](backups/bug-migration_refuses_a_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
@@ -68,13 +73,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
 | [A part of a restore waited for ever](backups/bug-part_of_a_restore_waits_for_ever_once_the_first_has_finished.md) | 2027-01-09 | fixed |
 | [A paused part made a finished restore unfinished](backups/bug-paused_part_unfinishes_a_finished_restore.md) | 2027-01-09 | fixed |
-| [A repair in a restored cluster calls half of a transaction committed](backups/bug-lost_group_restore_in_a_restored_cluster_calls_half_committed.md) | 2027-01-09 | open |
+| [A paused router closed a name after a rival restore had finished](backups/bug-paused_router_closes_a_name_after_a_rival_restore.md) | 2027-01-09 | fixed |
+| [A repair in a restored cluster calls half of a transaction committed](backups/bug-lost_group_restore_in_a_restored_cluster_calls_half_committed.md) | 2027-01-09 | fixed |
 | [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
 | [A restore discarded a zone that was set while it made its parts](backups/bug-restore_discards_a_zone_that_was_set_while_it_made_its_parts.md) | 2027-01-09 | fixed |
 | [A restore discarded zones that were set while it loaded](backups/bug-restore_discards_zones_that_were_set_while_it_loaded.md) | 2027-01-09 | fixed |
 | [A restore killed as it tidied up erased later writes](backups/bug-restore_killed_as_it_tidies_up_erases_later_writes.md) | 2027-01-09 | fixed |
+| [A restore of one collection ended streams with lookups](backups/bug-restore_of_one_collection_ends_streams_with_lookups.md) | 2027-01-09 | fixed |
+| [A restore over another key's zones never finished, and stopped backups](backups/bug-restore_over_another_keys_zones_never_finishes_and_stops_backups.md) | 2027-01-09 | fixed |
 | [A restore showed a redefined view empty](backups/bug-restore_drop_shows_a_redefined_view_empty.md) | 2027-01-09 | fixed |
 | [A restore that had been given up was carried on](backups/bug-restore_that_was_given_up_later_restores_only_some_collections.md) | 2027-01-09 | fixed |
+| [A restore that was run again as it advised erased the collections that were in place](backups/bug-restore_run_again_as_advised_erases_collections_in_place.md) | 2027-01-09 | fixed |
 | [A restore through a router that poses as a replica set never finished](backups/bug-restore_through_a_replica_set_router_never_finishes.md) | 2027-01-09 | fixed |
 | [A restore to a second took users from after it](backups/bug-restore_to_a_second_takes_users_from_after_it.md) | 2027-01-09 | fixed |
 | [A restore to a time lacked the collection that a transaction had made](backups/bug-restore_to_a_time_has_half_of_a_transaction_that_made_a_collection.md) | 2027-01-09 | fixed |
@@ -83,6 +92,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A restore whose parts were dropped did nothing](backups/bug-restore_whose_parts_were_dropped_says_restored_and_does_nothing.md) | 2027-01-09 | fixed |
 | [A restore without `--drop` erased a closed name that was made again](backups/bug-restore_without_drop_erases_a_closed_name_that_was_made_again.md) | 2027-01-09 | fixed |
 | [A restore's late command made later commits unknown](backups/bug-late_command_of_a_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
+| [A restored view erased half of a commit, which stayed committed](backups/bug-restored_view_erases_a_commit_and_calls_it_committed.md) | 2027-01-09 | fixed |
+| [A resumed restore discarded a zone that was set meanwhile](backups/bug-resumed_restore_discards_a_zone_that_was_set_meanwhile.md) | 2027-01-09 | fixed |
 | [A resumed restore erased writes to the collections that it had restored](backups/bug-resumed_restore_erases_writes_to_restored_collections.md) | 2027-01-09 | fixed |
 | [A resumed restore left a renamed collection without expiry](backups/bug-resumed_restore_leaves_a_renamed_collection_without_expiry.md) | 2027-01-09 | fixed |
 | [A resumed restore made a kept commit unknown](backups/bug-resumed_restore_makes_a_kept_commit_unknown.md) | 2027-01-09 | fixed |
@@ -92,6 +103,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
 | [A whole restore into a new cluster left its commits unknown](backups/bug-whole_restore_into_a_new_cluster_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
+| [After a loss, restoring chosen collections let a write apply twice](backups/bug-chosen_collections_restore_after_a_loss_lets_a_write_apply_twice.md) | 2027-01-09 | fixed |
 | [An archive restored wrong values for a repeated name](backups/bug-archive_restores_wrong_values_for_a_repeated_name.md) | 2027-01-09 | fixed |
 | [An export that failed in a new directory replaced collections](backups/bug-failed_export_in_a_new_directory_replaces_collections.md) | 2027-01-09 | fixed |
 | [An import called a compressed export cut short](backups/bug-import_calls_a_compressed_export_cut_short.md) | 2027-01-09 | fixed |
@@ -118,16 +130,20 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
 | [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
 | [One update stopped the archive for good](backups/bug-one_update_stops_the_archive_for_good.md) | 2027-01-09 | fixed |
-| [Restoring a copy can make a whole commit unknown for good](backups/bug-restore_of_a_copy_makes_a_whole_commit_unknown_for_good.md) | 2027-01-09 | open |
+| [Restoring a copy can make a whole commit unknown for good](backups/bug-restore_of_a_copy_makes_a_whole_commit_unknown_for_good.md) | 2027-01-09 | fixed |
 | [The archiver looked for each object only once](backups/bug-archiver_never_looks_again_for_what_its_store_has_lost.md) | 2027-01-09 | fixed |
 | [The archiver reported health after its store was emptied](backups/bug-archiver_reports_health_for_an_archive_that_no_restore_opens.md) | 2027-01-09 | fixed |
 | [The archiver reported health beside an unfinished restore](backups/bug-archiver_reports_health_beside_an_unfinished_restore.md) | 2027-01-09 | fixed |
+| [The last release's backup was refused for a collated partial index](backups/bug-last_releases_backup_is_refused_for_a_collated_partial_index.md) | 2027-01-09 | fixed |
 | [The quotation marks of a TSV file were stored](backups/bug-import_stores_the_quotes_of_a_tsv_file.md) | 2027-01-09 | fixed |
 | [Times after a lost segment were offered](backups/bug-list_times_offers_times_after_a_lost_segment.md) | 2027-01-09 | fixed |
 | [With a slow store, the archiver never looked for its base again](backups/bug-archiver_with_a_slow_store_never_looks_again_for_its_base.md) | 2027-01-09 | fixed |
 | [`import --drop` never replaced a time series whose index was renamed](backups/bug-import_drop_never_replaces_mongodbs_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
 | [`import --drop` showed every view empty meanwhile](backups/bug-import_drop_shows_every_view_empty_meanwhile.md) | 2027-01-09 | fixed |
-| [`migrate` cannot carry a `prepareUnique` index with duplicates to MongoDB](backups/bug-migration_to_mongodb_never_ends_beside_a_prepared_unique_index.md) | 2027-01-09 | open |
+| [`migrate` cannot carry a `prepareUnique` index with duplicates to MongoDB](backups/bug-migration_to_mongodb_never_ends_beside_a_prepared_unique_index.md) | 2027-01-09 | fixed |
+| [`restore --drop` erased half of a transaction, and called it committed](backups/bug-restore_drop_erases_a_commit_and_calls_it_committed.md) | 2027-01-09 | fixed |
+| [`restore --drop` showed a view with another collation as empty](backups/bug-restore_drop_shows_a_view_with_another_collation_empty.md) | 2027-01-09 | fixed |
+| [`secondary` finds no server with `replica_set`](backups/bug-report_on_a_backup_finds_no_server_with_replica_set.md) | 2027-01-09 | fixed |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 
 ## Catalog
@@ -159,9 +175,11 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dropDatabase` kept a write and removed a later one](catalog/bug-drop_database_keeps_an_earlier_write.md) | 2027-01-05 | fixed |
 | [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
 | [A `$merge` on a unique key waited for the catalog's election](catalog/bug-merge_on_a_unique_key_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A group that was formed again needed the catalog for good](catalog/bug-successor_needs_the_catalog_for_good.md) | 2027-01-09 | fixed |
 | [A large validator that a transaction made stopped every router](catalog/bug-large_validator_made_in_a_transaction_stops_every_router.md) | 2027-01-09 | fixed |
 | [A router called an uncapped collection capped for good](catalog/bug-router_calls_an_uncapped_collection_capped_for_good.md) | 2027-01-09 | fixed |
 | [A router refused the natural order of a new capped collection](catalog/bug-router_refuses_the_natural_order_of_a_new_capped_collection.md) | 2027-01-09 | fixed |
+| [An insert was reordered for a time series that had been dropped](catalog/bug-insert_is_reordered_for_a_time_series_that_was_dropped.md) | 2027-01-09 | fixed |
 | [Inserts into a transaction's new collection waited for the catalog](catalog/bug-collection_made_in_a_transaction_waits_for_the_catalog.md) | 2027-01-09 | fixed |
 | [The same time series could not be created again](catalog/bug-same_time_series_cannot_be_created_again.md) | 2027-01-09 | fixed |
 | [`$out` could not replace a time series whose first index had been changed](catalog/bug-out_cannot_replace_a_time_series_with_its_own_index.md) | 2027-01-09 | fixed |
@@ -208,17 +226,19 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A time series refused a hint by time](indexes/bug-hint_by_time_is_refused_in_a_time_series.md) | 2027-01-09 | fixed |
 | [A transaction's nearest places changed with their index](indexes/bug-transactions_nearest_places_change_with_their_index.md) | 2027-01-09 | fixed |
 | [A transaction's text search changed with its index](indexes/bug-transactions_text_search_changes_with_its_index.md) | 2027-01-09 | fixed |
+| [An aborted transaction's indexes stayed, if another router had looked first](indexes/bug-aborted_index_stays_if_another_router_looked_first.md) | 2027-01-09 | fixed |
 | [An index dropped during its conversion went on expiring](indexes/bug-index_dropped_during_its_conversion_goes_on_expiring.md) | 2027-01-09 | fixed |
-| [An index misses shapes that are millimetres apart across a cell's edge](indexes/bug-index_misses_lines_that_touch_across_a_cells_edge.md) | 2027-01-09 | open |
+| [An index misses shapes that are millimetres apart across a cell's edge](indexes/bug-index_misses_lines_that_touch_across_a_cells_edge.md) | 2027-01-09 | fixed |
 | [An interrupted conversion kept the old lifetime](indexes/bug-interrupted_conversion_keeps_the_old_lifetime.md) | 2027-01-09 | fixed |
 | [An old primary hid a document from a snapshot after a conversion](indexes/bug-old_primary_hides_a_document_from_a_snapshot_after_a_conversion.md) | 2027-01-09 | fixed |
 | [An old router hid a converted index, and dropped its lifetime](indexes/bug-old_router_hides_a_converted_index_and_drops_its_lifetime.md) | 2027-01-09 | fixed |
 | [An open transaction passed `prepareUnique`](indexes/bug-open_transaction_passes_prepare_unique.md) | 2027-01-09 | fixed |
 | [An unused index put a capped collection out of order](indexes/bug-unused_index_puts_a_capped_collection_out_of_order.md) | 2027-01-09 | fixed |
-| [Dropping a `2d` index kills the cursors of another geospatial index](indexes/bug-dropping_a_2d_index_kills_cursors_of_another_index.md) | 2027-01-09 | open |
+| [Dropping a `2d` index kills the cursors of another geospatial index](indexes/bug-dropping_a_2d_index_kills_cursors_of_another_index.md) | 2027-01-09 | fixed |
 | [Making an index unique undid a longer lifetime](indexes/bug-unique_conversion_undoes_a_longer_lifetime.md) | 2027-01-09 | fixed |
 | [`collMod` killed open cursors](indexes/bug-coll_mod_kills_open_cursors.md) | 2027-01-09 | fixed |
 | [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
+| [`explain` showed an index that a view's reader did not get](indexes/bug-explain_shows_an_index_that_a_views_reader_does_not_get.md) | 2027-01-09 | fixed |
 | [`validate` called a sound capped collection invalid](indexes/bug-validate_calls_a_sound_capped_collection_invalid.md) | 2027-01-09 | fixed |
 
 ## Limits
@@ -264,10 +284,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A capped collection refused a document of 16 MiB](limits/bug-capped_collection_refuses_a_document_of_16_mib.md) | 2027-01-09 | fixed |
 | [A collated `$in` failed on one large document](limits/bug-collated_in_fails_on_one_large_document.md) | 2027-01-09 | fixed |
 | [A collated filter over combining marks deposed a primary](limits/bug-collated_filter_over_combining_marks_deposes_a_primary.md) | 2027-01-09 | fixed |
+| [A cursor that a write read to its end ignored its `maxTimeMS`](limits/bug-drained_cursor_ignores_its_time_limit.md) | 2027-01-09 | fixed |
 | [A dozen collated finds stopped a group's writes](limits/bug-dozen_collated_finds_stop_a_groups_writes.md) | 2027-01-09 | fixed |
-| [A filtered stream with a very short wait never passes a large transaction when memory is short](limits/bug-filtered_stream_never_passes_a_long_transaction_when_memory_is_short.md) | 2027-01-09 | open |
+| [A drain of small hashed collections froze a router](limits/bug-drain_of_small_hashed_collections_freezes_a_router.md) | 2027-01-09 | fixed |
+| [A filtered stream with a very short wait never passes a large transaction when memory is short](limits/bug-filtered_stream_never_passes_a_long_transaction_when_memory_is_short.md) | 2027-01-09 | fixed |
 | [A filtered stream with lookups froze its router](limits/bug-filtered_stream_with_lookups_freezes_a_router.md) | 2027-01-09 | fixed |
-| [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | open |
+| [A large insert was blamed for an election](limits/bug-large_insert_is_blamed_for_an_election.md) | 2027-01-09 | fixed |
 | [A large transaction deposed its primary](limits/bug-large_transaction_deposes_its_primary.md) | 2027-01-09 | fixed |
 | [A large update with images deposed a primary of five](limits/bug-large_update_with_images_deposes_a_primary_of_five.md) | 2027-01-09 | fixed |
 | [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |
@@ -275,7 +297,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An insert that timed out left a capped collection past its cap](limits/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | fixed |
 | [An undone upgrade left a capped document that stopped backups](limits/bug-undone_upgrade_leaves_a_capped_document_that_stops_backups.md) | 2027-01-09 | fixed |
 | [An undone upgrade left a polygon that 0.3.0 could not read](limits/bug-undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups.md) | 2027-01-09 | fixed |
-| [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | open |
+| [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | fixed |
 | [Batches that waited for one lock stopped a group's other writes](limits/bug-batches_waiting_for_one_lock_stop_a_groups_other_writes.md) | 2027-01-09 | fixed |
 | [Checking one command's rights froze a router](limits/bug-checking_rights_freezes_a_router.md) | 2027-01-09 | fixed |
 | [Granting roles escaped a database's room for users](limits/bug-granting_roles_escapes_a_databases_room_for_users.md) | 2027-01-09 | fixed |
@@ -329,8 +351,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A backup called a write that was reported late aborted](lost-groups/bug-backup_calls_a_write_that_was_reported_late_aborted.md) | 2027-01-09 | fixed |
 | [A backup left out a range whose move the catalog had forgotten](lost-groups/bug-backup_leaves_out_a_range_whose_move_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [A catalog that forgot a removal was never reconciled](lost-groups/bug-catalog_that_forgot_a_removed_group_is_never_reconciled.md) | 2027-01-09 | fixed |
+| [A collection that a vouched catalog had forgotten stayed out of reach](lost-groups/bug-collection_that_a_vouched_catalog_forgot_stays_out_of_reach.md) | 2027-01-09 | fixed |
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
+| [A group that was once vouched for never spoke for a view again](lost-groups/bug-vouched_group_never_speaks_for_a_view.md) | 2027-01-09 | fixed |
 | [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
@@ -347,27 +371,33 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A stopped router's sessions cannot write after a loss](lost-groups/bug-stopped_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A token from a lost history skipped writes after a vouching](lost-groups/bug-token_from_lost_history_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
 | [A transaction that was lost whole stayed committed on its router](lost-groups/bug-lost_group_restore_leaves_an_erased_transaction_committed.md) | 2027-01-09 | fixed |
-| [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | open |
+| [A vouched catalog reported a retention that the groups did not keep](lost-groups/bug-vouched_catalog_reports_a_retention_that_groups_do_not_keep.md) | 2027-01-09 | fixed |
+| [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | fixed |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
+| [A vouched group lacks a range that it forgot receiving (open)](lost-groups/bug-vouched_recipient_lacks_a_range_that_it_forgot_receiving.md) | 2027-01-09 | open |
+| [A vouched group that recorded changes waited for a transaction in doubt](lost-groups/bug-vouched_group_that_records_changes_waits_for_a_transaction_in_doubt.md) | 2027-01-09 | fixed |
 | [A vouched group waited for another, if a sharding was unfinished](lost-groups/bug-vouched_group_serves_nothing_while_another_group_is_down.md) | 2027-01-09 | fixed |
 | [A vouching doubled a range that had moved](lost-groups/bug-vouching_doubles_a_range_that_had_moved.md) | 2027-01-09 | fixed |
 | [A vouching left a unique index unenforced](lost-groups/bug-vouching_leaves_a_unique_index_unenforced.md) | 2027-01-09 | fixed |
 | [A whole restore left its own commits unknown](lost-groups/bug-whole_restore_after_a_lost_groups_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A write after a vouching went into a dropped collection](lost-groups/bug-write_after_vouching_goes_into_a_dropped_collection.md) | 2027-01-09 | fixed |
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
+| [After a vouched catalog, a vouched group waits for every other (open: no fix is safe)](lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
 | [An adopted global index lacked a vouched group's entries](lost-groups/bug-adopted_global_index_lacks_a_vouched_groups_entries.md) | 2027-01-09 | fixed |
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |
-| [An election of the catalog just after a loss stalls healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | open |
+| [An open stream skipped writes after a vouching](lost-groups/bug-open_stream_skips_writes_after_vouching.md) | 2027-01-09 | fixed |
 | [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Nothing named the way out of endless unknown outcomes](lost-groups/bug-routers_death_long_after_a_loss_hangs_a_new_transaction.md) | 2027-01-09 | fixed |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Sharding an emptied collection said that writes were given up](lost-groups/bug-sharding_an_emptied_collection_says_writes_were_given_up.md) | 2027-01-09 | fixed |
+| [The catalog's election just after a loss stalled healthy groups](lost-groups/bug-catalog_election_just_after_a_loss_stalls_healthy_groups.md) | 2027-01-09 | fixed |
 | [The end of a reservation makes a lost write look new](lost-groups/bug-ended_reservations_make_a_lost_write_look_new.md) | 2027-01-09 | fixed |
 | [The repair of one collection called half of a transaction committed](lost-groups/bug-lost_group_restore_of_one_collection_calls_half_committed.md) | 2027-01-09 | fixed |
 | [The restore of a copy called a lost transaction committed](lost-groups/bug-restore_of_a_copy_calls_a_lost_transaction_committed.md) | 2027-01-09 | fixed |
+| [Vouching for a disk from before `finalize` left its group at the old format](lost-groups/bug-vouching_undoes_a_finalised_upgrade.md) | 2027-01-09 | fixed |
 | [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
@@ -386,17 +416,31 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
 | [A cluster never started after a shrink by `--uri`](operations/bug-cluster_never_starts_after_a_shrink_by_uri.md) | 2027-01-09 | fixed |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
+| [A dead or slow newcomer kept a slow primary in the lead](operations/bug-newcomer_keeps_a_slow_primary_in_the_lead.md) | 2027-01-09 | fixed |
 | [A failed turning on of logins stranded restarted members](operations/bug-failed_turning_on_of_logins_strands_restarted_members.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
+| [A load-balanced client never left a cut-off router](operations/bug-load_balanced_client_never_leaves_a_cut_off_router.md) | 2027-01-09 | fixed |
 | [A mistyped `secrets_dir` stayed saved, and stranded a member](operations/bug-mistyped_secrets_dir_stays_saved_and_strands_a_member.md) | 2027-01-09 | fixed |
+| [A pipeline that was too long was refused only after ten seconds](operations/bug-long_pipeline_is_refused_only_after_its_lookups.md) | 2027-01-09 | fixed |
+| [A quiet router left before a polling driver knew](operations/bug-quiet_router_leaves_before_a_polling_driver_knows.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that could not answer](operations/bug-reload_accepts_a_certificate_that_cannot_answer.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that was no member's](operations/bug-reload_accepts_a_certificate_that_is_no_members.md) | 2027-01-09 | fixed |
 | [A restart from another directory left a member stopped](operations/bug-restart_from_another_directory_leaves_a_member_stopped.md) | 2027-01-09 | fixed |
 | [A restart refused a cut-off router that served nobody](operations/bug-restart_refuses_a_cut_off_router_that_serves_nobody.md) | 2027-01-09 | fixed |
 | [A restart stopped the only router that served](operations/bug-restart_stops_the_only_router_that_serves.md) | 2027-01-09 | fixed |
 | [A restart that turned on `tls` left the launcher deaf](operations/bug-restart_that_turns_on_tls_leaves_the_launcher_deaf.md) | 2027-01-09 | fixed |
+| [A restart was refused once a mark had been deleted](operations/bug-restart_is_refused_once_a_mark_has_been_deleted.md) | 2027-01-09 | fixed |
+| [A stale router ended a stream that could resume elsewhere](operations/bug-stale_router_ends_a_stream_that_could_resume_elsewhere.md) | 2027-01-09 | fixed |
+| [A stream that resumed in an outage was not called resumable](operations/bug-stream_that_resumes_in_an_outage_is_not_called_resumable.md) | 2027-01-09 | fixed |
+| [Background work failed unseen](operations/bug-background-work-failed-unseen.md) | 2027-01-09 | fixed |
+| [One router's `replica_set` spread to the others](operations/bug-replica_set_for_one_router_spreads_to_the_others.md) | 2027-01-09 | fixed |
 | [Statistics left out a capped collection's limits](operations/bug-statistics_leave_out_a_capped_collections_limits.md) | 2027-01-09 | fixed |
+| [The `create` event of a time series could not be replayed](operations/bug-create_event_of_a_time_series_cannot_be_replayed.md) | 2027-01-09 | fixed |
+| [`$geoNear` ignored a pair's third number](operations/bug-geo_near_ignores_a_third_number.md) | 2027-01-09 | fixed |
+| [`$top` took a number in its order for a position](operations/bug-top_takes_a_number_for_a_position.md) | 2027-01-09 | fixed |
+| [`cluster start` exited 0 for a process that could not start](operations/bug-cluster_start_exits_0_for_a_node_that_cannot_start.md) | 2027-01-09 | fixed |
 | [`cluster up` ignored settings while the cluster ran](operations/bug-cluster_up_ignores_settings_while_the_cluster_runs.md) | 2027-01-09 | fixed |
+| [`node --check` passed settings that no node starts with](operations/bug-node_check_passes_settings_that_no_node_starts_with.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -453,21 +497,25 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A filtered stream that was behind could not be resumed in time](queries/bug-filtered_stream_that_is_behind_never_resumes.md) | 2027-01-09 | fixed |
 | [A join could not read a view's scores](queries/bug-join_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
 | [A join refused its variable where a constant is due](queries/bug-join_refuses_its_variable_where_a_constant_is_due.md) | 2027-01-09 | fixed |
-| [A join takes a malformed stage that uses its variable, until a document comes](queries/bug-join_takes_a_malformed_stage_that_uses_its_variable.md) | 2027-01-09 | open |
+| [A join takes a malformed stage that uses its variable, until a document comes](queries/bug-join_takes_a_malformed_stage_that_uses_its_variable.md) | 2027-01-09 | fixed |
 | [A line that ended on another did not intersect it](queries/bug-lines_that_touch_do_not_intersect.md) | 2027-01-09 | fixed |
 | [A measurement without a date passed when validation was bypassed](queries/bug-measurement_without_a_date_passes_with_validation_bypassed.md) | 2027-01-09 | fixed |
+| [A migration to MongoDB copied nothing under a heavy index](queries/bug-migration_to_mongodb_copies_nothing_under_a_heavy_index.md) | 2027-01-09 | fixed |
+| [A migration to MongoDB never resumed after a database changed case](queries/bug-migration_to_mongodb_never_resumes_after_a_database_changes_case.md) | 2027-01-09 | fixed |
 | [A place filter matched any pair in a subdocument](queries/bug-place_filter_matches_any_pair_in_a_subdocument.md) | 2027-01-09 | fixed |
+| [A plain filter failed beside two megabytes of Spanish text](queries/bug-plain_filter_fails_beside_two_megabytes_of_spanish_text.md) | 2027-01-09 | fixed |
 | [A query of a view could not read its scores](queries/bug-query_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
 | [A shard key of `undefined` ended every stream with `updateLookup`](queries/bug-lookup_of_an_undefined_shard_key_ends_a_stream_for_good.md) | 2027-01-09 | fixed |
 | [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
+| [A stopped migration's late write landed in MongoDB after the cut-over](queries/bug-stopped_migrations_late_write_lands_in_mongodb.md) | 2027-01-09 | fixed |
 | [A stream that resumed inside a split event repeated it](queries/bug-stream_resumed_inside_a_split_event_repeats_it.md) | 2027-01-09 | fixed |
 | [A tailable cursor that was opened empty skipped documents](queries/bug-tailable_cursor_opened_empty_skips_documents_silently.md) | 2027-01-09 | fixed |
 | [A tailable cursor waited for the catalog during an upgrade](queries/bug-tailable_cursor_waits_for_the_catalog_during_an_upgrade.md) | 2027-01-09 | fixed |
 | [A tailable cursor was called overtaken after an upgrade](queries/bug-tailable_cursor_is_called_overtaken_after_an_upgrade.md) | 2027-01-09 | fixed |
-| [A text search misses a word before a byte order mark](queries/bug-text_search_misses_a_word_before_a_byte_order_mark.md) | 2027-01-09 | open |
-| [A time series splits a sensor by the order of its fields](queries/bug-time_series_splits_a_sensor_by_the_order_of_its_fields.md) | 2027-01-09 | open |
+| [A text search misses a word before a byte order mark](queries/bug-text_search_misses_a_word_before_a_byte_order_mark.md) | 2027-01-09 | fixed |
+| [A time series splits a sensor by the order of its fields](queries/bug-time_series_splits_a_sensor_by_the_order_of_its_fields.md) | 2027-01-09 | fixed |
 | [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
-| [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | open |
+| [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | fixed |
 | [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
 | [A write failed with the error of an unread cursor](queries/bug-write_fails_with_the_error_of_an_unread_cursor.md) | 2027-01-09 | fixed |
 | [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
@@ -475,11 +523,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An ordinary filter failed on a long list of decimals](queries/bug-ordinary_filter_fails_on_a_long_list_of_decimals.md) | 2027-01-09 | fixed |
 | [An upgrade swapped the coordinates in a `metaField`](queries/bug-upgrade_swaps_the_coordinates_in_a_meta_field.md) | 2027-01-09 | fixed |
 | [An upsert into a capped collection missed every match](queries/bug-upsert_into_a_capped_collection_misses_every_match.md) | 2027-01-09 | fixed |
-| [An upsert of a capped collection's oldest match never ends](queries/bug-upsert_of_a_capped_collections_oldest_match_never_ends.md) | 2027-01-09 | open |
+| [An upsert of a capped collection's oldest match never ends](queries/bug-upsert_of_a_capped_collections_oldest_match_never_ends.md) | 2027-01-09 | fixed |
 | [An upsert of a measurement passed a unique index](queries/bug-upsert_of_a_measurement_passes_a_unique_index.md) | 2027-01-09 | fixed |
 | [An upserting `updateMany` never ended under a collation](queries/bug-update_many_with_upsert_never_ends_under_a_collation.md) | 2027-01-09 | fixed |
 | [Dropping an emptied database ended no stream](queries/bug-drop_of_an_emptied_database_invalidates_no_stream.md) | 2027-01-09 | fixed |
 | [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
+| [Parts of a filter on a time series were left unsorted](queries/bug-series_filter_is_left_unsorted_in_two_places.md) | 2027-01-09 | fixed |
 | [Statistics in a union were called a mistake](queries/bug-statistics_in_a_union_are_called_a_mistake.md) | 2027-01-09 | fixed |
 | [Streams showed indexes that nobody made](queries/bug-streams_show_indexes_that_nobody_made.md) | 2027-01-09 | fixed |
 | [With logins, an event's `lsid` was not the driver's](queries/bug-event_names_another_session_than_its_drivers.md) | 2027-01-09 | fixed |
@@ -494,6 +543,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`distinct` read a padded name as a position](queries/bug-distinct_reads_a_padded_name_as_a_position.md) | 2027-01-09 | fixed |
 | [`dropDatabase` was shown after a write that survived it](queries/bug-drop_database_event_follows_a_write_that_survives.md) | 2027-01-09 | fixed |
 | [`findAndModify` projected without the default collation](queries/bug-find_and_modify_projects_without_the_default_collation.md) | 2027-01-09 | fixed |
+| [`min` ran on an index that was not hinted](queries/bug-min_runs_on_an_index_that_was_not_hinted.md) | 2027-01-09 | fixed |
 | [`showSystemEvents` was called a misspelling](queries/bug-stream_of_system_events_is_called_a_mistake.md) | 2027-01-09 | fixed |
 | [`updateLookup` gave a twin](queries/bug-update_lookup_gives_another_document.md) | 2027-01-09 | fixed |
 | [`updateLookup` missed a document that got its shard key later](queries/bug-update_lookup_misses_a_document_that_got_its_shard_key_later.md) | 2027-01-09 | fixed |
@@ -517,23 +567,29 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Write skew got past a common counter when a collection was replaced](replication/bug-write_skew_when_a_collection_is_replaced.md) | 2027-01-05 | fixed |
 | [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
 | [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
-| [A group that was formed again with a replacement cannot be vouched for after two more lost disks](replication/bug-group_formed_again_with_a_replacement_cannot_lose_two_disks.md) | 2027-01-09 | open |
+| [A group that was formed again with a replacement cannot be vouched for after two more lost disks](replication/bug-group_formed_again_with_a_replacement_cannot_lose_two_disks.md) | 2027-01-09 | fixed |
+| [A group with a cut-off member raised no alert](replication/bug-group_with_a_cut_off_member_raises_no_alert.md) | 2027-01-09 | fixed |
+| [A growth that was called off went on when its members were restarted](replication/bug-called_off_growth_goes_on_when_its_members_are_restarted.md) | 2027-01-09 | fixed |
 | [A history that was given up passes for having caught up](replication/bug-given_up_history_passes_for_caught_up.md) | 2027-01-09 | fixed |
 | [A lost group with a replaced member could not be formed again](replication/bug-lost_group_with_a_replaced_member_cannot_be_formed_again.md) | 2027-01-09 | fixed |
 | [A new router followed the replaced machines of a group that was once vouched for](replication/bug-new_router_follows_replaced_machines_of_a_group_once_vouched_for.md) | 2027-01-09 | fixed |
+| [A node with no primary stayed ready for three election timeouts](replication/bug-node_without_a_primary_stays_ready_for_three_election_timeouts.md) | 2027-01-09 | fixed |
 | [A primary that stalled in step with its heartbeat kept the lead](replication/bug-primary-stalls-in-step-with-its-heartbeat.md) | 2027-01-09 | fixed |
+| [A removed member left while one lost disk could still undo its removal](replication/bug-removed_member_leaves_too_soon.md) | 2027-01-09 | fixed |
 | [A replaced machine and two failed disks elected as the group that they once were](replication/bug-replaced_machine_and_two_failed_disks_of_five_lose_writes.md) | 2027-01-09 | fixed |
 | [A replaced node took its place back from an empty directory](replication/bug-replaced_node_takes_its_place_back_from_an_empty_directory.md) | 2027-01-09 | fixed |
 | [A restarted peer let an old machine turn out its successor](replication/bug-restarted_peer_lets_an_old_machine_turn_out_its_successor.md) | 2027-01-09 | fixed |
+| [A resync over a slow link drowned in its own resends](replication/bug-resync_drowns_in_its_resends.md) | 2027-01-09 | fixed |
 | [A resync passed over slow donors for ever](replication/bug-resync_passes_over_slow_donors_for_ever.md) | 2027-01-09 | fixed |
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
 | [A sound disk was wiped after a brief start and a missed change](replication/bug-sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.md) | 2027-01-09 | fixed |
-| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | open |
-| [After three lost disks, a replacement is told to add the flag that it has](replication/bug-replacement_is_told_to_add_the_flag_that_it_has.md) | 2027-01-09 | open |
+| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | fixed |
+| [After slow commits, an election held other documents for a second](replication/bug-slow_commits_let_an_election_spread_for_a_second.md) | 2027-01-09 | fixed |
+| [After three lost disks, a replacement is told to add the flag that it has](replication/bug-replacement_is_told_to_add_the_flag_that_it_has.md) | 2027-01-09 | fixed |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
 | [An old machine turned out its successor during an election](replication/bug-old_machine_turns_out_its_successor_during_an_election.md) | 2027-01-09 | fixed |
-| [Going back to 0.3.0 strands a replacement that formed its group again](replication/bug-going_back_strands_a_replacement_that_formed_its_group_again.md) | 2027-01-09 | open |
+| [Going back to 0.3.0 strands a replacement that formed its group again](replication/bug-going_back_strands_a_replacement_that_formed_its_group_again.md) | 2027-01-09 | fixed |
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
 
@@ -572,10 +628,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two copies were refused, and a third went on](retries/bug-outranked-miss-is-found-later.md) | 2027-01-05 | fixed |
 | [Writes that found no collection kept it from being made](retries/bug-misses_keep_a_collection_from_being_made.md) | 2027-01-05 | fixed |
 | [A batch that a text search stopped goes on in a late copy](retries/bug-batch_stopped_by_a_text_search_goes_on_in_a_late_copy.md) | 2027-01-09 | fixed |
+| [A closing router failed Node's retryable writes](retries/bug-closing_router_fails_nodes_retryable_writes.md) | 2027-01-09 | fixed |
 | [A late copy of an insert evicted from a capped collection](retries/bug-late_copy_of_an_insert_evicts_from_a_capped_collection.md) | 2027-01-09 | fixed |
 | [A look at a commit waits for the catalog](retries/bug-look_at_a_commit_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A member that had been replaced twice never recovered in a group formed again](retries/bug-twice_replaced_member_never_recovers_in_a_group_formed_again.md) | 2027-01-09 | fixed |
 | [A reserved number takes effect twice](retries/bug-reserved_number_takes_effect_twice.md) | 2027-01-09 | fixed |
 | [A write that was called aborted makes its collection](retries/bug-write_that_was_called_aborted_makes_its_collection.md) | 2027-01-09 | fixed |
+| [The status hid the full disk of a restarted node](retries/bug-status_hides_the_full_disk_of_a_restarted_node.md) | 2027-01-09 | fixed |
+| [The status hid the member that an interrupted replacement needed](retries/bug-status_hides_the_member_that_an_interrupted_replacement_needs.md) | 2027-01-09 | fixed |
 
 ## Security
 
@@ -602,6 +662,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An upgrade sent a time series out of its zone](security/bug-upgrade_sends_a_time_series_out_of_its_zone.md) | 2027-01-09 | fixed |
 | [Changes through `config` were not recorded](security/bug-balancer_changed_through_config_leaves_no_audit_record.md) | 2027-01-09 | fixed |
 | [Commands that timed out erased the audit log](security/bug-refused_indexes_with_a_time_limit_erase_the_audit_log.md) | 2027-01-09 | fixed |
+| [Filtered streams shared no work with logins](security/bug-filtered_streams_share_no_work_with_logins.md) | 2027-01-09 | fixed |
 | [Making an index unique showed keys to `dbAdmin`](security/bug-making_an_index_unique_shows_documents_to_db_admin.md) | 2027-01-09 | fixed |
 | [Not even `root` could change the balancer through `config`](security/bug-root_cannot_change_the_balancer_through_config.md) | 2027-01-09 | fixed |
 | [One `--set` flag discarded all of `WAYBILL_SET`](security/bug-set_flag_discards_the_settings_of_the_environment.md) | 2027-01-09 | fixed |
@@ -667,21 +728,29 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster remove-group` drained another cluster's group](sharding/bug-remove_group_asks_another_cluster.md) | 2027-01-05 | fixed |
 | [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
+| [A backlog from many clients never drained](sharding/bug-backlog_from_many_clients_never_drains.md) | 2027-01-09 | fixed |
 | [A collated time series could not be sharded by its own fields](sharding/bug-collated_time_series_cannot_be_sharded.md) | 2027-01-09 | fixed |
 | [A collated upsert held up every upsert of its shard key](sharding/bug-collated_upsert_holds_up_every_upsert_of_its_shard_key.md) | 2027-01-09 | fixed |
 | [A drain of many collections took quadratic time](sharding/bug-drain_of_many_collections_takes_quadratic_time.md) | 2027-01-09 | fixed |
 | [A drain rested for a day after one kill](sharding/bug-drain_rests_a_day_after_one_kill.md) | 2027-01-09 | fixed |
+| [A draining router dropped a cursor early](sharding/bug-draining_router_drops_a_cursor_before_its_time.md) | 2027-01-09 | fixed |
+| [A draining router timed out a new connection](sharding/bug-draining_router_times_out_a_new_connection.md) | 2027-01-09 | fixed |
+| [A forgotten removal handed a group's ranges to one that lacked them](sharding/bug-forgotten_removal_hands_a_groups_ranges_to_one_that_lacks_them.md) | 2027-01-09 | fixed |
 | [A move changed which collated twin was read](sharding/bug-move_changes_which_collated_twin_is_read.md) | 2027-01-09 | fixed |
 | [A move changed which twin `$first` met](sharding/bug-move_changes_which_twin_a_group_stage_meets_first.md) | 2027-01-09 | fixed |
 | [A move's copy refused a free collated `_id`](sharding/bug-moves_copy_refuses_a_free_collated_id.md) | 2027-01-09 | fixed |
+| [A moved empty collection started outside its zones](sharding/bug-moved_empty_collection_starts_outside_its_zones.md) | 2027-01-09 | fixed |
 | [A new primary's pins held every range](sharding/bug-inherited-pins-hold-every-range.md) | 2027-01-09 | fixed |
-| [A new range can race the removal of its zone's last group](sharding/bug-zone_range_races_the_removal_of_its_last_group.md) | 2027-01-09 | open |
+| [A new range can race the removal of its zone's last group](sharding/bug-zone_range_races_the_removal_of_its_last_group.md) | 2027-01-09 | fixed |
 | [A new shard key made two of one collated `_id`](sharding/bug-new_shard_key_makes_two_of_one_collated_id.md) | 2027-01-09 | fixed |
 | [A new shard key waited for a whole move](sharding/bug-new_shard_key_waits_for_a_whole_move.md) | 2027-01-09 | fixed |
 | [A refused sharding left its unique index](sharding/bug-refused_sharding_leaves_its_unique_index.md) | 2027-01-09 | fixed |
+| [A rolling restart ignored a live `drain_s`](sharding/bug-rolling_restart_kills_a_router_within_its_live_drain.md) | 2027-01-09 | fixed |
 | [Racing removals left a zone with no group](sharding/bug-racing_removals_leave_a_zone_with_no_group.md) | 2027-01-09 | fixed |
 | [Racing upserts by a collated shard key each inserted](sharding/bug-collated_upserts_with_the_shard_key_race.md) | 2027-01-09 | fixed |
 | [Racing upserts by the shard key's subdocument each inserted](sharding/bug-upserts_by_the_shard_keys_subdocument_race.md) | 2027-01-09 | fixed |
+| [Removing a group of two zones discarded all history](sharding/bug-removing_a_group_of_two_zones_discards_all_history.md) | 2027-01-09 | fixed |
+| [Removing two groups discarded history that was held](sharding/bug-removing_two_groups_discards_history_that_is_held.md) | 2027-01-09 | fixed |
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
 
 ## Storage
@@ -706,12 +775,18 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [One disk from before a rebuild took its group over](storage/bug-disk_from_before_a_rebuild_takes_over.md) | 2027-01-05 | fixed |
 | [One flipped bit in the MANIFEST hung a node](storage/bug-flipped_bit_in_manifest_hangs_a_node.md) | 2027-01-05 | fixed |
 | [Rot could gather unseen in a quiet group's logs](storage/bug-rot_gathers_unseen_in_quiet_logs.md) | 2027-01-05 | fixed |
+| [A hung disk under the audit log held a router's threads](storage/bug-hung-audit-disk-holds-a-routers-thread.md) | 2027-01-09 | fixed |
 | [A large insert into a capped collection starved](storage/bug-large_insert_into_a_capped_collection_starves.md) | 2027-01-09 | fixed |
 | [A large insert into a capped collection took minutes](storage/bug-large_insert_into_a_capped_collection_takes_minutes.md) | 2027-01-09 | fixed |
+| [A new fifth member took its sound disk for lost](storage/bug-new_fifth_takes_its_disk_for_lost.md) | 2027-01-09 | fixed |
 | [A refused insert evicted from a capped collection](storage/bug-refused_insert_evicts_from_a_capped_collection.md) | 2027-01-09 | fixed |
+| [A removal blamed cursors for a catalog short of room](storage/bug-removal_blames_cursors_for_a_catalog_short_of_room.md) | 2027-01-09 | fixed |
+| [A store that had been set aside waited for a copy that it did not need](storage/bug-emptied_store_waits_for_a_needless_copy.md) | 2027-01-09 | fixed |
 | [A timed-out insert leaves a capped collection past its cap](storage/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | open |
+| [An old disk's word had a sound one set aside](storage/bug-old_disk_has_a_sound_one_set_aside.md) | 2027-01-09 | fixed |
 | [An upsert into a capped collection changed the oldest match for the newest](storage/bug-upsert_into_a_capped_collection_changes_the_oldest_match_for_the_newest.md) | 2027-01-09 | fixed |
 | [An upsert into a large capped collection was refused](storage/bug-upsert_into_a_large_capped_collection_is_refused.md) | 2027-01-09 | fixed |
+| [Held history that filled the catalog's disks could not be released](storage/bug-held_history_that_fills_the_catalogs_disk_cannot_be_released.md) | 2027-01-09 | fixed |
 | [Two tests of sizes failed by chance](storage/bug-tests-of-sizes-fail-by-chance.md) | 2027-01-09 | fixed |
 
 ## Transactions
@@ -752,7 +827,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
 | [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |
-| [A retried write to config applies twice](transactions/bug-retried_write_to_config_applies_twice.md) | 2027-01-09 | open |
+| [A new router found no primary to step down](transactions/bug-new_router_finds_no_primary_to_step_down.md) | 2027-01-09 | fixed |
+| [A retried write to config applies twice](transactions/bug-retried_write_to_config_applies_twice.md) | 2027-01-09 | fixed |
 | [A router that started beside a full catalog committed nothing](transactions/bug-router_started_beside_a_full_catalog_commits_nothing.md) | 2027-01-09 | fixed |
 | [A status did not use a full catalog's reserve](transactions/bug-status_does_not_use_a_full_catalogs_reserve.md) | 2027-01-09 | fixed |
 | [A transaction committed duplicates despite its own unique index](transactions/bug-transaction_commits_duplicates_despite_its_own_unique_index.md) | 2027-01-09 | fixed |
@@ -765,3 +841,4 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An increment with the simple collation never shared](transactions/bug-increment_with_the_simple_collation_never_shares.md) | 2027-01-09 | fixed |
 | [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
+| [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |

@@ -41,6 +41,7 @@ The problem, the options that were tried, and why one was chosen.
 | Page | Date | Status |
 |---|---|---|
 | [One budget a turn, and no waiting for drafts](one-budget-a-turn.md) | 2027-01-08 | current |
+| [A primary that is behind tells routers how much to send](backpressure.md) | 2027-01-09 | current |
 | [An allowance for prices that have risen](risen-prices.md) | 2027-01-09 | current |
 
 ## Lost groups
@@ -69,6 +70,12 @@ The problem, the options that were tried, and why one was chosen.
 | [Statistics by query shape](query-statistics.md) | 2027-01-08 | current |
 | [What is off by default](off-by-default.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
+| [Leads about drivers, and what came of them](leads-in-drivers.md) | 2027-01-09 | current |
+| [One class for each error code](error-classes.md) | 2027-01-09 | current |
+| [The manual's ten contradictions](the-manuals-contradictions.md) | 2027-01-09 | current |
+| [The verdicts on leads in backups, restores, imports and migrations](leads-in-tools.md) | 2027-01-09 | current |
+| [Verdicts on the leads in replication](leads-in-replication.md) | 2027-01-09 | current |
+| [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
 
 ## Queries
@@ -86,6 +93,7 @@ The problem, the options that were tried, and why one was chosen.
 | [The primary admits a report, and a backup reads it](reports-on-backups.md) | 2027-01-08 | current |
 | [What a quiet read pays for](cost-of-a-read.md) | 2027-01-08 | current |
 | [`$rand` in cores that have no randomness](random-numbers-in-queries.md) | 2027-01-08 | current |
+| [Leads in queries, and what came of each](leads-in-queries.md) | 2027-01-09 | current |
 
 ## Replication
 

@@ -2,7 +2,7 @@
 
 *2027-01-09 · limits · current*
 
-**Problem.** [With 11,000 requests in a primary, each costs nearly twice as much](../bug-backlog_from_many_clients_never_drains.md), and a burst never drains.
+**Problem.** [With 11,000 requests in a primary, each costs nearly twice as much](../bugs/sharding/bug-backlog_from_many_clients_never_drains.md), and a burst never drains.
 
 **Options.** Only the last was built.
 

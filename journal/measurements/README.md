@@ -11,6 +11,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [Short runs against the last release and MongoDB, with each role's CPU](short-runs-of-b783262a.md) | 2027-01-08 | record |
 | [Ten minutes and a burst, on one group beyond its cache](ten-minutes-and-bursts-on-one-group.md) | 2027-01-08 | record |
 | [The new commit path, workers and the direct log, against the last release](after-reservations-anchors-and-workers.md) | 2027-01-08 | record |
+| [A thousand streams that catch up together](streams-that-catch-up-together.md) | 2027-01-09 | record |
 | [Release builds side by side: the baseline, the last release, today's and MongoDB](release-builds-side-by-side.md) | 2027-01-09 | record |
 
 ## Sharding

@@ -10,8 +10,15 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [A check of the fixes to statuses after a loss, restores, tools and vouching](check-of-the-fixes-to-statuses-and-tools.md) | 2027-01-09 | record |
 | [An independent check of backups, archives, import, migration and upgrades](tools-and-upgrades-after-their-fixes.md) | 2027-01-09 | record |
+| [An independent check of restores, migrations, drains and upgrades](check-of-interrupted-tools.md) | 2027-01-09 | record |
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
+
+## Catalog
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of the fixes to vouching, restores, migration and the launcher](check-of-the-fixes-to-forgotten-collections.md) | 2027-01-09 | record |
 
 ## Indexes
 
@@ -25,6 +32,7 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
 | [A check of reconciling after a vouching, and of rivals and donors](check-of-the-fixes-to-vouching.md) | 2027-01-09 | record |
+| [Checking change streams and frameworks through outages and an upgrade](check-of-streams-and-frameworks.md) | 2027-01-09 | record |
 | [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
 | [Statuses and numbers after a lost group](check-of-the-fixes-to-statuses.md) | 2027-01-09 | record |
 
@@ -32,8 +40,11 @@ Checks and hunts, and the tools that they used.
 
 | Page | Date | Status |
 |---|---|---|
+| [A check of sorted time series, leaving routers, the backlog and recent fixes to queries](check-of-the-fixes-to-series-and-backlogs.md) | 2027-01-09 | record |
+| [A recorded check of the core: changes of size, global indexes, wrong clocks and power cuts](third-check-of-the-core.md) | 2027-01-09 | record |
 | [An independent check of the day's last fixes](check-of-the-fixes-to-prices-and-the-launcher.md) | 2027-01-09 | record |
 | [An independent check of the fixes to archives, resumed restores and lost groups](check-of-the-fixes-to-archives-and-restores.md) | 2027-01-09 | record |
+| [An independent check of the fixes to replacements, resyncs and starved primaries](check-of-the-fixes-from-the-walks.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
 ## Queries

@@ -129,10 +129,10 @@ A route whose receipts have been passed on since a loss may follow one that the 
 A catalog that was vouched for may have forgotten a collection. A group's copy of that collection's entry looks like any other, and a write that follows it goes where no other router will look. So a router's
 first use of a name asks the catalog, until the copies have been [renewed](../bugs/catalog/bug-forgotten-collection-comes-back.md).
 
-The first, a successor's need of the catalog, need not last for good: a pass that told it what the catalog knows, and fenced off the changes that were under way, could end it. It has since been [fixed in another way](../bug-successor_needs_the_catalog_for_good.md).
+The first, a successor's need of the catalog, need not last for good: a pass that told it what the catalog knows, and fenced off the changes that were under way, could end it. It has since been [fixed in another way](../bugs/catalog/bug-successor_needs_the_catalog_for_good.md).
 
 A data group that was vouched for may have forgotten that it dropped a view's token, so it [never again speaks for a view](../bugs/catalog/bug-view_waits_for_the_catalog_and_its_sponsor.md#independent-check). A read there needs the catalog or another sponsor.
-That need not last for good either, if the catalog noted which tokens were drawn since. It has since been [fixed](../bug-vouched_group_never_speaks_for_a_view.md).
+That need not last for good either, if the catalog noted which tokens were drawn since. It has since been [fixed](../bugs/lost-groups/bug-vouched_group_never_speaks_for_a_view.md).
 
 ## A restored cluster
 

@@ -1,9 +1,15 @@
-# An election of the catalog just after a loss stalls healthy groups
+# The catalog's election just after a loss stalled healthy groups
 
-*2027-01-09 · lost-groups · open*
+*2027-01-09 · lost-groups · fixed*
 
-**Found** by the independent check of the fixes to statuses, 2027-01-09. If the catalog elects within about a second of an accepted loss, retryable writes and transactions wait for it. So they did in 0.3.0.
+**Found by** the independent check of the fixes to statuses, 2027-01-09. If the catalog lost its primary within a second of a loss being accepted, retryable writes and transactions in every group waited for it.
+[The script](../../../tests/bugs/catalog_election_just_after_a_loss_stalls_healthy_groups.py) shows it.
 
-**Cause.** They need a router's copy of the old numbers, which is read ahead only at its next tick.
+**Cause.** A router that has heard of a loss needs the loss watermarks for each of those. It heard first, and read them up to a second later.
 
-**No fix has been tried.** Reading at once would narrow that gap, but not close it.
+**Fix.** A listing that has news of a loss is not taken in until the watermarks have been read (`read_groups` in `router/src/routing/directory.rs`). The groups are then read again, so the listing is no staler for it.
+If the catalog falls silent in between, the router is one that has not heard, which every rule already allows for. To read them right after the listing would only have narrowed the gap.
+
+**Cost.** A router hears of a loss later by the time that it takes to read the watermarks. One that is starting still reads them just after its first listing, when it needs the catalog anyway.
+
+**Test.** `healthy_groups_serve_whenever_the_catalog_elects_after_a_loss`, in `crates/router/tests/router/losses.rs`.

@@ -2,7 +2,7 @@
 
 *2027-01-09 · sharding · fixed*
 
-**Found by** the independent check of overload, 2027-01-09. [The script](../tests/bugs/backlog_from_many_clients_never_drains.py) doubles a group's load for ten seconds, from 11,800 clients.
+**Found by** the independent check of overload, 2027-01-09. The script (`journal/bugs/tests/bugs/backlog_from_many_clients_never_drains.py`) doubles a group's load for ten seconds, from 11,800 clients.
 The group then served about half of what it can, which was less than still arrived.
 
 **Cause.** Routers sent every waiting command to the primary at once. That was measured before anything was built, with the primary, the backups, the routers and the load each on one core of a shared machine:
@@ -18,7 +18,7 @@ The group then served about half of what it can, which was less than still arriv
 
 The profile was flat, with no function over 3%. So it is the length of the queue that costs, and no one step.
 
-**Fix.** [The queue waits in the routers](decisions/backpressure.md), whose page has the results and the costs.
+**Fix.** [The queue waits in the routers](../../decisions/backpressure.md), whose page has the results and the costs.
 
 **Beside a resync.** The drill `long-partition` ran on one group, with `--cut-s 8 --burst 1000 --ballast-mib 768 --log-retention-mib 128`, and a load average of about 60. Each row is one run. The last two ran at the same time, on the same cores.
 
