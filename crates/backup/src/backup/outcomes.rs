@@ -8,7 +8,6 @@ use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocu
 use waybill_document::Code;
 
 use super::checksums::Sums;
-use super::losses::Losses;
 use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
@@ -37,9 +36,7 @@ enum Sent {
     Certain,
     /// Those that are certain, but only so that they are not marked.
     Spared,
-    /// As `Unmarked`, but those that are certain are only spared.
-    UnmarkedAndSpared,
-    /// All but the marks of erasure.
+    /// All but the marks of erasure. Those that are certain are only spared.
     Unmarked,
     OnlyMarks,
 }
@@ -58,8 +55,7 @@ impl Outcomes<'_> {
         }
         let sent = match is_partial {
             true if !self.are_of_this_cluster(client)? => Sent::AllInDoubt,
-            // So may this cluster's own, once it has lost a group.
-            true if !Losses::fetch(client)?.0.is_empty() => Sent::UnmarkedAndSpared,
+            // So may this cluster's own, if it has lost a group. Otherwise its ledgers speak for them.
             true => Sent::Unmarked,
             false => Sent::All,
         };
@@ -128,7 +124,7 @@ impl Outcomes<'_> {
             let is_certain = outcome.get_bool("certain").unwrap_or(false);
             let is_wanted = match sent {
                 Sent::All => true,
-                Sent::AllInDoubt | Sent::Unmarked | Sent::UnmarkedAndSpared => !outcome.contains_key(ERASED_BY),
+                Sent::AllInDoubt | Sent::Unmarked => !outcome.contains_key(ERASED_BY),
                 Sent::OnlyMarks => outcome.contains_key(ERASED_BY),
                 Sent::Certain | Sent::Spared => is_certain,
             };
@@ -141,7 +137,7 @@ impl Outcomes<'_> {
             if outcome.remove("spared").is_some() {
                 outcome.insert("_id", outcome.get_str("_id")?.replace(".partial", ".possible"));
             }
-            if matches!(sent, Sent::AllInDoubt | Sent::Spared | Sent::UnmarkedAndSpared) && is_certain {
+            if matches!(sent, Sent::AllInDoubt | Sent::Spared | Sent::Unmarked) && is_certain {
                 // Under an `_id` of its own, lest it replace what a whole restore has made certain.
                 outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
                 outcome.insert("certain", false);
