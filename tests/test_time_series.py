@@ -125,6 +125,8 @@ def test_a_copy_of_a_series_sorts_only_if_its_original_did(tmp_path):
                 db[name].aggregate([{"$out": name}])
                 db[name].insert_one({"at": NOW, "reefer": UNSORTED})
                 assert series(db[name]) == {json.dumps(reefer): count} and db[name].options() == {"timeseries": SERIES}
+        exported = {name: json.loads((tmp_path / f"export/fleet/{name}.metadata.json").read_text()) for name in stored}
+        assert {name: it.get("keepMetaOrder") for name, it in exported.items()} == {"sorted": False, "kept": True}
 
 
 @pytest.mark.parametrize("options", [{}, {"timeseries": SERIES, "keepMetaOrder": True}])

@@ -32,8 +32,9 @@ pub(crate) struct Definition {
     pub(crate) options: RawDocumentBuf,
     pub(crate) indexes: Vec<RawDocumentBuf>,
     pub(crate) shard_key: Option<Document>,
-    /// It is a time series whose copy must not sort its `metaField`. A backup's options say that themselves.
-    pub(crate) keeps_meta_order: bool,
+    /// Whether a copy of one of Waybill's time series must keep its `metaField` as it is written, or must sort it.
+    /// A backup's options say that themselves.
+    pub(crate) keeps_meta_order: Option<bool>,
 }
 
 /// Those of a whole cluster, by namespace.
@@ -90,11 +91,13 @@ impl Definition {
                 name: name.to_owned(),
                 kind: kind.to_owned(),
                 indexes,
-                keeps_meta_order: false,
+                keeps_meta_order: None,
             };
-            definition.note_meta_order(
-                entry.get_document("info").is_ok_and(|it| field(it, MetaField::KEEP_ORDER.as_str()).is_some()),
-            );
+            if definition.is_time_series() && client.is_waybill()? {
+                let keeps =
+                    entry.get_document("info").is_ok_and(|it| field(it, MetaField::KEEP_ORDER.as_str()).is_some());
+                definition.note_meta_order(Some(keeps));
+            }
             definitions.push(definition);
         }
         Ok(definitions)
@@ -136,16 +139,19 @@ impl Definition {
     }
 
     /// 0.3.0 sorted nothing, and listed a time series as a `collection`.
-    pub(crate) fn note_meta_order(&mut self, is_said_to_be_kept: bool) {
-        self.keeps_meta_order = self.is_time_series() && (is_said_to_be_kept || self.kind == "collection");
+    pub(crate) fn note_meta_order(&mut self, is_said_to_be_kept: Option<bool>) {
+        let keeps = if self.kind == "collection" { Some(true) } else { is_said_to_be_kept };
+        self.keeps_meta_order = keeps.filter(|_| self.is_time_series());
     }
 
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
-        if self.keeps_meta_order && client.is_waybill()? {
+        if let Some(keeps) = self.keeps_meta_order
+            && client.is_waybill()?
+        {
             let mut command = self.creation();
-            command.append(MetaField::KEEP_ORDER, true);
+            command.append(MetaField::KEEP_ORDER, keeps);
             match client.change(&self.database, &command) {
-                // From 0.3.0, which needs no telling.
+                // From 0.3.0, which can only keep the order.
                 Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => {}
                 outcome => return outcome,
             }

@@ -137,8 +137,8 @@ pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> 
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
-    if definition.keeps_meta_order {
-        metadata.insert(MetaField::KEEP_ORDER.as_str(), true);
+    if let Some(keeps) = definition.keeps_meta_order {
+        metadata.insert(MetaField::KEEP_ORDER.as_str(), keeps);
     }
     if is_from_waybill && is_internal(definition) {
         metadata.insert(IS_ORDINARY, true);
@@ -165,7 +165,7 @@ pub(super) fn apply_metadata(text: &str, gives_name: bool, definition: &mut Defi
     if has("options") {
         definition.options = metadata.get_document("options")?.try_into()?;
     }
-    definition.note_meta_order(metadata.get_bool(MetaField::KEEP_ORDER.as_str()).unwrap_or(false));
+    definition.note_meta_order(metadata.get_bool(MetaField::KEEP_ORDER.as_str()).ok());
     definition.shard_key = has("shardKey").then(|| metadata.get_document("shardKey").cloned()).transpose()?;
     if has("indexes") {
         let indexes = metadata.get_array("indexes")?.iter().map(|index| index.as_document()?.try_into().ok());

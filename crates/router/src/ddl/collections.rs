@@ -31,6 +31,14 @@ impl Operation {
         self.create_by(namespace, options, CollectionEntry::with_restored_options).await
     }
 
+    /// Whether a collection with these options sorts a `metaField`, if its creator does not say.
+    pub async fn sorts_by_default(&mut self, options: &RawDocument) -> Result<bool> {
+        if !MetaField::keeps_order(options) {
+            return Ok(false);
+        }
+        perform_noted!(self, self.worker.is_open(VersionGate::SORTED_SERIES))
+    }
+
     async fn create_by(
         &mut self,
         namespace: &str,
@@ -41,11 +49,15 @@ impl Operation {
             return perform_noted!(self, self.create_in_transaction(namespace, &options));
         }
         self.change(namespace, async move |worker, namespace| {
-            let sorts = MetaField::of_options(trusted(&options)).is_some()
-                && worker.is_open(VersionGate::SORTED_SERIES).await?;
-            let options = MetaField::marking(trusted(&options), sorts);
-            match worker.create_with(namespace, &|new| define(new, &options)).await {
-                Ok((route, _)) if route.entry().has_options(&options) => worker.tell_rules(route.entry()).await,
+            let options = trusted(&options);
+            let is_early =
+                MetaField::of_options(options).is_some() && !worker.is_open(VersionGate::SORTED_SERIES).await?;
+            let message = "a time series cannot sort its metaField until the upgrade has been finalised: \
+                           run `waybill cluster finalize`";
+            let prepare =
+                |new| if is_early { Err(Cause::new(Code::IllegalOperation, message)) } else { define(new, options) };
+            match worker.create_with(namespace, &prepare).await {
+                Ok((route, _)) if route.entry().has_options(options) => worker.tell_rules(route.entry()).await,
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
                 _ => {
                     Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, MetaField, trusted};
 use waybill_protocol::{CommitRequest, DefinitionRequest, Document, GroupId, Request, Transfer};
 use waybill_router::*;
 
@@ -564,6 +564,16 @@ fn a_conversion_waits_until_an_upgrade_is_finalised() {
     on(&mut cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await).unwrap();
     assert_eq!(on(&mut cluster, 0, convert), Err(Code::IllegalOperation));
     (1..3).for_each(|id| put(&mut cluster, 2, A, rawdoc! { "_id": id }).unwrap());
+}
+
+#[test]
+fn a_series_that_must_sort_waits_until_an_upgrade_is_finalised() {
+    let mut cluster = before_finalizing();
+    let series = || rawdoc! { "timeseries": { "timeField": "at", "metaField": "reefer" } };
+    let sorted = bytes(MetaField::marking(&series(), true));
+    assert_eq!(on(&mut cluster, 0, async |it| it.create_as_it_was(A, sorted).await), Err(Code::IllegalOperation));
+    assert_eq!(on(&mut cluster, 0, async move |it| it.sorts_by_default(&series()).await), Ok(false));
+    on(&mut cluster, 0, async move |it| it.create_with_options(A, bytes(series())).await).unwrap();
 }
 
 #[test]

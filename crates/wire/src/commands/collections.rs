@@ -59,12 +59,16 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     take_lifetime(&mut call.arguments, &mut options)?;
     // A restore gives the options as they were stored.
     let sorts = if checks_nesting {
-        !call.arguments.flag(MetaField::KEEP_ORDER.as_str())?
+        call.arguments.optional::<bool>(MetaField::KEEP_ORDER.as_str())?.map(|keeps| !keeps)
     } else {
-        call.arguments.flag(MetaField::MARK)?
+        Some(call.arguments.flag(MetaField::MARK)?)
+    };
+    call.finish_arguments()?;
+    let sorts = match sorts {
+        Some(sorts) => sorts,
+        None => operation.sorts_by_default(&options).await?,
     };
     let options = MetaField::marking(&options, sorts).into_bytes().into();
-    call.finish_arguments()?;
     if checks_nesting {
         operation.create_with_options(&namespace, options).await
     } else {
