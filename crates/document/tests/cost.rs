@@ -559,3 +559,22 @@ fn comparisons_draw_on_the_allowance_as_their_documents_size_calls_for() {
     let partial = doc! { "key": { "b": 1 }, "collation": &spanish, "partialFilterExpression": many };
     assert_eq!(keyed(partial, lines("13", 1000)), Ok(0));
 }
+
+#[test]
+fn a_long_list_is_sorted_within_the_budget_where_letters_contract() {
+    let spanish = Collation::parse(&raw(&doc! { "locale": "es" })).unwrap().unwrap();
+    let ids = Vec::from_iter(
+        (0..15_000_u32).map(|it| format!("{:032x}-end", xxhash_rust::xxh3::xxh3_128(&it.to_le_bytes()))),
+    );
+    let (listed, unlisted) = (raw(&doc! { "a": &ids[7] }), raw(&doc! { "a": "5" }));
+    for filter in [doc! { "a": { "$in": &ids } }, doc! { "$expr": { "$in": ["$a", &ids] } }] {
+        let filter = measured(|| Filter::parse(&spanish.attach(&raw(&filter)))).unwrap();
+        assert_eq!([&listed, &unlisted].map(|it| measured(|| filter.matches(it))), [Ok(true), Ok(false)]);
+    }
+    let context = UpdateContext { now: DateTime::MIN, timestamp: Timestamp { time: 1, increment: 1 } };
+    let (filter, document) = (spanish.attach(&raw(&doc! {})), raw(&doc! { "a": [&ids[7]] }));
+    for update in [doc! { "$pullAll": { "a": &ids } }, doc! { "$addToSet": { "a": { "$each": &ids } } }] {
+        let update = || Update::of_query(&raw(&doc! { "u": update }), &filter);
+        measured(|| update()?.apply(&document, &Filter::parse(&filter)?, &context)).unwrap();
+    }
+}

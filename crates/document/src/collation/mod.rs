@@ -8,6 +8,7 @@
 //! collation is evaluated under the same, since parsing sorts lists.
 
 mod icu;
+mod lists;
 mod locales;
 mod options;
 mod price;
@@ -18,6 +19,7 @@ use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, spec::BinarySu
 
 pub(crate) use self::{
     icu::{append_key, compare},
+    lists::{sort_distinct, sort_list},
     price::sparing,
 };
 use crate::{

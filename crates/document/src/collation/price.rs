@@ -106,7 +106,7 @@ fn outlasting<'a>(text: &'a [u8], other: &[u8]) -> &'a [u8] {
     start.char_indices().filter(|&(_, it)| is_letter(it)).nth(letters).map_or(text, |(end, _)| &text[..end])
 }
 
-fn may_contract() -> bool {
+pub(super) fn may_contract() -> bool {
     !UNTAILORED.contains(&Collation::current().rules_name().unwrap_or_default())
 }
 

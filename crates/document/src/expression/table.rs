@@ -72,7 +72,7 @@ impl Order {
     fn of(array: Value, path: Option<&str>) -> Self {
         let mut entries: Vec<_> = array.items().map(|item| follow(item, path)).zip(0..).collect();
         work::charge(entries.len() * work::STEP_WORK);
-        entries.sort_by(|a, b| a.0.view().compare(b.0.view()));
+        crate::collation::sort_list(&mut entries, |it| it.0.view());
         Self(entries)
     }
 

@@ -82,7 +82,7 @@ fn as_in(branches: &[Condition]) -> Option<Condition> {
             _ => return None,
         }
     }
-    values.sort_by(|a, b| a.view().compare(b.view()));
+    crate::collation::sort_list(&mut values, |it| it.view());
     Some(Condition::Path(shared.clone(), Test::In(values, regexes)))
 }
 

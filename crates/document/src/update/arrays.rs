@@ -99,8 +99,7 @@ pub(super) fn add_to_set(values: Value, old: Value, mut target: Target) -> Resul
     } else {
         // The array is usually far longer than the list, so it is the list that is sorted.
         let mut absent: Vec<_> = values.items().enumerate().map(|(place, value)| (value, Some(place))).collect();
-        absent.sort_by(|a, b| a.0.compare(b.0));
-        absent.dedup_by(|a, b| a.0.equals(b.0));
+        crate::collation::sort_distinct(&mut absent, |it| it.0);
         for item in old.items() {
             if let Ok(found) = absent.binary_search_by(|(value, _)| value.compare(item)) {
                 absent[found].1 = None;

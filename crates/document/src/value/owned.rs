@@ -71,8 +71,7 @@ impl ValueBuf {
             *values = places.into_iter().map(|place| Self(std::mem::take(&mut values[place].0))).collect();
             return;
         }
-        values.sort_by(|a, b| a.view().compare(b.view()));
-        values.dedup_by(|a, b| a.view().equals(b.view()));
+        crate::collation::sort_distinct(values, Self::view);
     }
 
     pub(crate) fn kind(&self) -> Kind {
