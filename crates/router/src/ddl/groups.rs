@@ -53,6 +53,11 @@ impl Operation {
         directory.groups().into_iter().filter(|&group| directory.is_removed(group)).map(GroupEntry::name_of).collect()
     }
 
+    /// By their groups' names, as they were last listed. A group's removal does not make its losses good.
+    pub fn loss_counts(&self) -> Vec<(String, u32)> {
+        self.worker.directory().losses().into_iter().map(|(group, count)| (GroupEntry::name_of(group), count)).collect()
+    }
+
     /// `addShard`. The name is `g` and the group's number. May be repeated.
     pub async fn add_group(&mut self, name: &str, addresses: Vec<String>) -> Result<()> {
         self.change(name, async |worker, name| worker.add_group(GroupEntry::id_of(name)?, addresses, false).await).await

@@ -31,6 +31,11 @@ impl Directory {
         lock(&self.entries).keys().copied().collect()
     }
 
+    /// How many each has had, if any. Removed groups' count too.
+    pub(crate) fn losses(&self) -> Vec<(GroupId, u32)> {
+        lock(&self.entries).values().filter(|it| it.losses > 0).map(|it| (it.id, it.losses)).collect()
+    }
+
     pub(super) fn correct(&self, group: GroupId, membership: &Membership) {
         lock(&self.entries).entry(group).and_modify(|it| it.addresses = membership.correct(&it.addresses));
     }

@@ -46,8 +46,8 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
     let groups = operation.list_groups().await?;
     let mut losses = RawDocumentBuf::new();
-    for group in groups.iter().filter(|group| group.losses > 0) {
-        losses.append(bson::raw::CString::try_from(group.name.as_str()).map_err(Error::from)?, i64::from(group.losses));
+    for (name, count) in operation.loss_counts() {
+        losses.append(bson::raw::CString::try_from(name).map_err(Error::from)?, i64::from(count));
     }
     if !losses.is_empty() {
         call.reply.document("losses", losses.as_bytes());
