@@ -6,8 +6,8 @@
 
 **Cause.** Those rules could no longer be parsed, as with [a query's own list](bug-list_of_four_thousand_ids_fails_in_a_spanish_collection.md).
 
-**Fix.** The same, which cures the validator, the index and the backup.
+**Fix.** The same, which cures the validator, the index and the backup. The view still failed, since the planner seeks each of a query's values in a partial index's list. That search now has the whole allowance.
 
-**Still open.** Reading the view gets 146. Why a pipeline still overdraws has not been traced.
+**Cost.** By the prices, it is still refused above about 11,000 such IDs in both lists, where 0.3.0 took 15,000.
 
-**Test.** That page's, and the script, as an expected failure.
+**Test.** That page's, and the script.

@@ -37,7 +37,9 @@ fn test_implies(given: &Test, wanted: &Test) -> bool {
         (Test::Compare(Comparison::Eq, value), Test::Type(wanted)) => is_always_of(value.view(), wanted),
         (Test::Compare(Comparison::Eq, value), _) => equal_values_pass(value.view()),
         (Test::In(values, regexes), _) => {
-            regexes.is_empty() && values.iter().all(|value| equal_values_pass(value.view()))
+            // Each is sought in the index's own list, and a stored filter has the whole allowance.
+            regexes.is_empty()
+                && crate::collation::sparing(usize::MAX, || values.iter().all(|value| equal_values_pass(value.view())))
         }
         (Test::Compare(given, a), Test::Compare(wanted, b)) => {
             let (a, b) = (a.view(), b.view());
