@@ -584,7 +584,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
 | [A sound disk was wiped after a brief start and a missed change](replication/bug-sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.md) | 2027-01-09 | fixed |
-| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | fixed |
+| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | open |
 | [After slow commits, an election held other documents for a second](replication/bug-slow_commits_let_an_election_spread_for_a_second.md) | 2027-01-09 | fixed |
 | [After three lost disks, a replacement is told to add the flag that it has](replication/bug-replacement_is_told_to_add_the_flag_that_it_has.md) | 2027-01-09 | fixed |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |

@@ -17,7 +17,6 @@
 | Condition | So that |
 |---|---|
 | The thread or its workers have had a processor in the last 0.3 s | One that is paused, deadlocked or waiting for a disk is replaced as before |
-| They have run for a twentieth of the time that they have waited for one | [A starved primary](../bugs/replication/bug-starved_primary_with_reports_keeps_the_lead.md) is replaced as before |
 | No job is computing outside the work budget: for 0.4 s in a request, or at a pace that would fill an election timeout | An endless loop with a processor to itself is replaced as before |
 | The turn has lasted under 7 s less two election timeouts | Whatever else happens, the ten seconds hold |
 

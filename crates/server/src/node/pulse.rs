@@ -4,8 +4,8 @@
 //! short. So meanwhile the watchdog repeats the last heartbeats, or the last reply to one. That cannot cost a right answer,
 //! since the network may repeat any message.
 //!
-//! It does not for a thread that has stopped using a processor or is starved of one, nor for work that is running away.
-//! Those members are replaced as if there were no watchdog.
+//! It does not for a thread that has stopped using a processor, nor for work that is running away. Those members are
+//! replaced as if there were no watchdog.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,11 +21,9 @@ const REPLACED_WITHIN: Duration = Duration::from_secs(7);
 const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(200);
 /// More than the copying that the largest statement needs.
 pub(super) const UNCOUNTED_IN_REQUEST_MAX: Duration = Duration::from_millis(400);
-/// The kernel counts in hundredths of a second.
+/// The kernel counts in hundredths of a second, so this asks for a thirtieth of a processor.
 const PROGRESS_WITHIN: Duration = Duration::from_millis(300);
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
-/// Threads that wait this many times as long as they run are starved: it is not the work that makes the turn long.
-const QUEUED_PER_RUNNING_MAX: u32 = 20;
 
 /// The last sign of life that each peer was sent, and when. Clones share them.
 #[derive(Clone, Default)]
@@ -62,37 +60,28 @@ impl Pulse {
     }
 }
 
-/// All that the node's thread has had and waited for, with the workers that it may be waiting for in turn.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ProcessorTime {
-    pub running: Duration,
-    pub queued: Duration,
-}
-
 /// A turn of the node's thread that is overdue.
 pub(super) struct LongTurn {
     noticed_at: Instant,
     borne_until: Instant,
-    first: ProcessorTime,
-    last: ProcessorTime,
+    processor_time: Duration,
     progressed_at: Option<Instant>,
     spoke_at: Option<Instant>,
 }
 
 impl LongTurn {
-    pub(super) fn new(now: Instant, time: ProcessorTime, election_timeout: Duration) -> Self {
+    /// `processor_time` is all that the thread has had, with that of the workers that it may be waiting for.
+    pub(super) fn new(now: Instant, processor_time: Duration, election_timeout: Duration) -> Self {
         let borne_until = now + REPLACED_WITHIN.saturating_sub(2 * election_timeout);
-        Self { noticed_at: now, borne_until, first: time, last: time, progressed_at: None, spoke_at: None }
+        Self { noticed_at: now, borne_until, processor_time, progressed_at: None, spoke_at: None }
     }
 
     /// Whether to repeat the pulse now.
-    pub(super) fn poll_repeat(&mut self, now: Instant, time: ProcessorTime, is_running_away: bool) -> bool {
-        if std::mem::replace(&mut self.last, time).running < time.running {
+    pub(super) fn poll_repeat(&mut self, now: Instant, processor_time: Duration, is_running_away: bool) -> bool {
+        if std::mem::replace(&mut self.processor_time, processor_time) < processor_time {
             self.progressed_at = Some(now);
         }
-        let running = time.running.saturating_sub(self.first.running);
         let is_due = !is_running_away
-            && time.queued.saturating_sub(self.first.queued) <= QUEUED_PER_RUNNING_MAX * running
             && now < self.borne_until
             && self.progressed_at.is_some_and(|at| now < at + PROGRESS_WITHIN)
             && self.spoke_at.is_none_or(|at| now >= at + REPEAT_EVERY);
@@ -119,25 +108,23 @@ pub(super) fn is_running_away(computed: Duration, elapsed: Duration, election_ti
 mod tests {
     use super::*;
 
-    /// When the pulse is last repeated, given how many milliseconds a job has had in all, has computed and has been queued, by each time.
-    fn last_repeat(usage: impl Fn(u64) -> [u64; 3]) -> Option<u64> {
+    /// When the pulse is last repeated, given how many milliseconds a job has had in all, and has computed, by each time.
+    fn last_repeat(usage: impl Fn(u64) -> [u64; 2]) -> Option<u64> {
         let (began, ms) = (Instant::now(), Duration::from_millis);
-        let time = |at| ProcessorTime { running: ms(usage(at)[0]), queued: ms(usage(at)[2]) };
-        let mut turn = LongTurn::new(began + ms(150), time(150), ms(1000));
+        let mut turn = LongTurn::new(began + ms(150), ms(usage(150)[0]), ms(1000));
         let repeats = (200..20_000).step_by(50).filter(|&at| {
-            turn.poll_repeat(began + ms(at), time(at), is_running_away(ms(usage(at)[1]), ms(at), ms(1000)))
+            let [had, computed] = usage(at).map(ms);
+            turn.poll_repeat(began + ms(at), had, is_running_away(computed, ms(at), ms(1000)))
         });
         repeats.max()
     }
 
     #[test]
     fn a_thread_is_spoken_for_only_while_it_gets_on() {
-        assert_eq!(last_repeat(|_| [0, 0, 0]), None, "it waits for a disk");
-        assert_eq!(last_repeat(|at| [at, at, 0]), None, "it spins");
-        assert_eq!(last_repeat(|at| [at / 2; 3]), Some(900), "it spins on half a processor");
-        assert_eq!(last_repeat(|at| [at.min(2000), 0, 0]), Some(2200), "it copies, and then hangs");
-        assert_eq!(last_repeat(|at| [at, 0, 0]), Some(5100), "it copies for ever");
-        assert_eq!(last_repeat(|at| [at / 10, 0, at - at / 10]), Some(5100), "it copies on a crowded machine");
-        assert_eq!(last_repeat(|at| [at / 20, 0, 3 * at]), None, "it and two workers are starved");
+        assert_eq!(last_repeat(|_| [0, 0]), None, "it waits for a disk");
+        assert_eq!(last_repeat(|at| [at, at]), None, "it spins");
+        assert_eq!(last_repeat(|at| [at / 2, at / 2]), Some(900), "it spins on half a processor");
+        assert_eq!(last_repeat(|at| [at.min(2000), 0]), Some(2200), "it copies, and then hangs");
+        assert_eq!(last_repeat(|at| [at, 0]), Some(5100), "it copies for ever");
     }
 }

@@ -27,7 +27,7 @@ use waybill_protocol::{NodeMessage, VersionGate};
 
 use super::event_loop::lock;
 use super::last_words;
-use super::pulse::{self, LongTurn, ProcessorTime, Pulse};
+use super::pulse::{self, LongTurn, Pulse};
 use crate::net::{Links, MemberMessage, Party};
 use crate::process;
 
@@ -195,10 +195,7 @@ impl Watchdog {
 
     fn keep_pulse(&mut self, threads: &[Watched]) {
         let now = Instant::now();
-        let processor_time = ProcessorTime {
-            running: threads.iter().filter_map(Watched::usage).map(|usage| usage.processor_time).sum(),
-            queued: threads.iter().filter_map(Watched::queued).sum(),
-        };
+        let processor_time = threads.iter().filter_map(Watched::usage).map(|usage| usage.processor_time).sum();
         let is_running_away =
             threads.iter().filter_map(|it| it.seen).any(|job| job.is_running_away(self.election_timeout));
         let turn = self.long_turn.get_or_insert_with(|| LongTurn::new(now, processor_time, self.election_timeout));
@@ -300,11 +297,6 @@ impl Watched {
             odometer: self.odometer.read(),
             resident_bytes: stat.rss * procfs::page_size(),
         })
-    }
-
-    /// A kernel that does not count this shows no waits.
-    fn queued(&self) -> Option<Duration> {
-        Some(Duration::from_nanos(self.thread.as_ref()?.schedstat().ok()?.run_delay))
     }
 
     /// Notes what the job that is running has used, and returns it.
