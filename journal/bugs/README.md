@@ -42,6 +42,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
 | [A broken connection emptied MongoDB's time series](backups/bug-import_drop_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
 | [A conflict in S3 left an archive without a base](backups/bug-conflict_in_s3_leaves_an_archive_without_a_base.md) | 2027-01-09 | fixed |
+| [A copy's restore called a removed group's lost transaction committed](backups/bug-copys_restore_calls_a_removed_groups_lost_transaction_committed.md) | 2027-01-09 | fixed |
 | [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
 | [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
@@ -100,6 +101,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A resumed restore to a time erased writes after a new base](backups/bug-resumed_restore_to_a_time_erases_writes_after_a_new_base.md) | 2027-01-09 | fixed |
 | [A stopped migration's late delete erased documents after the cut-over](backups/bug-stopped_migrations_late_delete_erases_documents_after_the_cut_over.md) | 2027-01-09 | fixed |
 | [A stray quotation mark swallowed CSV rows](backups/bug-stray_quote_swallows_csv_rows_silently.md) | 2027-01-09 | fixed |
+| [A time series that was restored before finalising stopped sorting for good](backups/bug-series_restored_before_finalize_stops_sorting_for_good.md) | 2027-01-09 | fixed |
 | [A title above a CSV header was misread](backups/bug-import_misreads_a_csv_file_with_a_title.md) | 2027-01-09 | fixed |
 | [A whole restore into a new cluster left its commits unknown](backups/bug-whole_restore_into_a_new_cluster_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A year of two digits was stored in the first century](backups/bug-import_stores_a_short_year_in_the_first_century.md) | 2027-01-09 | fixed |
@@ -175,12 +177,16 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dropDatabase` kept a write and removed a later one](catalog/bug-drop_database_keeps_an_earlier_write.md) | 2027-01-05 | fixed |
 | [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
 | [A `$merge` on a unique key waited for the catalog's election](catalog/bug-merge_on_a_unique_key_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [A commit in a group that the catalog had forgotten was called aborted](catalog/bug-commit_in_a_group_that_the_catalog_forgot_is_called_aborted.md) | 2027-01-09 | fixed |
 | [A group that was formed again needed the catalog for good](catalog/bug-successor_needs_the_catalog_for_good.md) | 2027-01-09 | fixed |
 | [A large validator that a transaction made stopped every router](catalog/bug-large_validator_made_in_a_transaction_stops_every_router.md) | 2027-01-09 | fixed |
+| [A list of four thousand IDs failed in a Spanish collection](catalog/bug-list_of_four_thousand_ids_fails_in_a_spanish_collection.md) | 2027-01-09 | fixed |
 | [A router called an uncapped collection capped for good](catalog/bug-router_calls_an_uncapped_collection_capped_for_good.md) | 2027-01-09 | fixed |
 | [A router refused the natural order of a new capped collection](catalog/bug-router_refuses_the_natural_order_of_a_new_capped_collection.md) | 2027-01-09 | fixed |
+| [An archive lacked the writes to a group that the catalog had forgotten](catalog/bug-archive_lacks_writes_to_a_group_that_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [An insert was reordered for a time series that had been dropped](catalog/bug-insert_is_reordered_for_a_time_series_that_was_dropped.md) | 2027-01-09 | fixed |
 | [Inserts into a transaction's new collection waited for the catalog](catalog/bug-collection_made_in_a_transaction_waits_for_the_catalog.md) | 2027-01-09 | fixed |
+| [Streams skipped a group that the catalog had forgotten](catalog/bug-streams_skip_a_group_that_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [The same time series could not be created again](catalog/bug-same_time_series_cannot_be_created_again.md) | 2027-01-09 | fixed |
 | [`$out` could not replace a time series whose first index had been changed](catalog/bug-out_cannot_replace_a_time_series_with_its_own_index.md) | 2027-01-09 | fixed |
 | [`explain` failed on a view that had been a collection](catalog/bug-explain_fails_on_a_view_that_was_a_collection.md) | 2027-01-09 | fixed |
@@ -302,6 +308,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Checking one command's rights froze a router](limits/bug-checking_rights_freezes_a_router.md) | 2027-01-09 | fixed |
 | [Granting roles escaped a database's room for users](limits/bug-granting_roles_escapes_a_databases_room_for_users.md) | 2027-01-09 | fixed |
 | [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
+| [On two crowded cores a large transaction deposes its primary](limits/bug-large_transaction_deposes_its_primary_on_two_crowded_cores.md) | 2027-01-09 | fixed |
 | [One collated string deposed a primary](limits/bug-one_collated_string_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [One large event filled a router's memory](limits/bug-one_large_event_fills_a_routers_memory.md) | 2027-01-09 | fixed |
 | [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
@@ -355,10 +362,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A dead router's sessions cannot write after a loss](lost-groups/bug-dead_routers_sessions_cannot_write_after_a_loss.md) | 2027-01-09 | fixed |
 | [A global index missed healthy groups' documents after a vouching](lost-groups/bug-global_index_misses_healthy_groups_documents_after_a_vouching.md) | 2027-01-09 | fixed |
 | [A group that was once vouched for never spoke for a view again](lost-groups/bug-vouched_group_never_speaks_for_a_view.md) | 2027-01-09 | fixed |
+| [A lost group with two replaced members could not be formed again](lost-groups/bug-lost_group_with_two_replaced_members_cannot_be_formed_again.md) | 2027-01-09 | fixed |
 | [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
 | [A repair from an archive in two steps left commits unknown](lost-groups/bug-lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.md) | 2027-01-09 | fixed |
+| [A repair overlooked a second lost group that had been removed](lost-groups/bug-repair_overlooks_a_second_lost_group_that_was_removed.md) | 2027-01-09 | fixed |
 | [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | fixed |
 | [A retry applies twice after the only group is lost](lost-groups/bug-retry_applies_twice_after_the_only_group_is_lost.md) | 2027-01-09 | fixed |
 | [A retry ran again though its router had reported it](lost-groups/bug-retry_runs_again_though_its_router_has_reported_it.md) | 2027-01-09 | fixed |
@@ -839,6 +848,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An error among many requests waited for an election](transactions/bug-late-errors-among-many-requests.md) | 2027-01-09 | fixed |
 | [An increment that could not apply would stop every primary](transactions/bug-increment-that-cannot-apply-stops-every-primary.md) | 2027-01-09 | fixed |
 | [An increment with the simple collation never shared](transactions/bug-increment_with_the_simple_collation_never_shares.md) | 2027-01-09 | fixed |
+| [An upgrade stopped writes under a long collated list](transactions/bug-upgrade_stops_writes_under_a_long_collated_list.md) | 2027-01-09 | fixed |
 | [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |

@@ -76,6 +76,7 @@ The problem, the options that were tried, and why one was chosen.
 | [The verdicts on leads in backups, restores, imports and migrations](leads-in-tools.md) | 2027-01-09 | current |
 | [Verdicts on the leads in replication](leads-in-replication.md) | 2027-01-09 | current |
 | [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
+| [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
 
 ## Queries

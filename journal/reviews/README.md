@@ -32,6 +32,7 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
 | [A check of reconciling after a vouching, and of rivals and donors](check-of-the-fixes-to-vouching.md) | 2027-01-09 | record |
+| [An independent check of recent fixes to losses, restores, collations, zones and labels](check-of-the-fixes-to-losses.md) | 2027-01-09 | record |
 | [Checking change streams and frameworks through outages and an upgrade](check-of-streams-and-frameworks.md) | 2027-01-09 | record |
 | [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
 | [Statuses and numbers after a lost group](check-of-the-fixes-to-statuses.md) | 2027-01-09 | record |
@@ -45,6 +46,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the day's last fixes](check-of-the-fixes-to-prices-and-the-launcher.md) | 2027-01-09 | record |
 | [An independent check of the fixes to archives, resumed restores and lost groups](check-of-the-fixes-to-archives-and-restores.md) | 2027-01-09 | record |
 | [An independent check of the fixes to replacements, resyncs and starved primaries](check-of-the-fixes-from-the-walks.md) | 2027-01-09 | record |
+| [An independent check of the second round of fixes](reading-check-of-the-fixes-to-forgotten-groups.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
 ## Queries

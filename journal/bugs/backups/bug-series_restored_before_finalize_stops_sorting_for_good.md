@@ -1,5 +1,7 @@
 # A time series that was restored before finalising stopped sorting for good
 
+*2027-01-09 · backups · fixed*
+
 **Found by** the independent check of the fixes to queries, 2027-01-09. It came with efb7737d, so no release had it.
 
 **How it showed.** A sorted series was restored or migrated into a cluster whose upgrade was not finalised. Its writer's filter then found none of its history, and its sensor split in two.

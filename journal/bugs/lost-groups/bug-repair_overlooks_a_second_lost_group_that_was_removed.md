@@ -1,5 +1,7 @@
 # A repair overlooked a second lost group that had been removed
 
+*2027-01-09 · lost-groups · fixed*
+
 **Found by** the independent check of the fixes to restores and vouching, 2027-01-09.
 
 **How it showed.** `--lost-group` for one of two lost groups exited 0, and half of a transaction was `committed`.

@@ -1,5 +1,7 @@
 # A lost group with two replaced members could not be formed again
 
+*2027-01-09 · lost-groups · fixed*
+
 **Found by** an independent check of the fixes to replication, 2027-01-09.
 
 **How it showed.** Each replacement listed only the other's predecessor. After three lost disks they waited for each other for good, though both reached the third member.

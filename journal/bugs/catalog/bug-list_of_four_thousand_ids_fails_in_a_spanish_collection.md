@@ -1,5 +1,7 @@
 # A list of four thousand IDs failed in a Spanish collection
 
+*2027-01-09 · catalog · fixed*
+
 **Found by** the independent check of the fixes to queries, 2027-01-09. No release had it.
 
 **How it showed.** A `find` with `$in` of 3,000 UUIDs got 146 under the collation `es`. 0.3.0 takes 15,000.

@@ -1,5 +1,7 @@
 # On two crowded cores a large transaction deposes its primary
 
+*2027-01-09 · limits · fixed*
+
 It is still open.
 
 **Found by** an independent check of the fixes to replication, 2027-01-09.

@@ -1,5 +1,7 @@
 # An archive lacked the writes to a group that the catalog had forgotten
 
+*2027-01-09 · catalog · fixed*
+
 **Found by** the independent check of the fixes to restores and vouching, 2027-01-09.
 
 **How it showed.** After a vouched catalog had forgotten an `addShard`, the archive left out that group's writes.

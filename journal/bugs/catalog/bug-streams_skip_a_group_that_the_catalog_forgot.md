@@ -1,8 +1,10 @@
-# A commit in a group that the catalog had forgotten was called aborted
+# Streams skipped a group that the catalog had forgotten
+
+*2027-01-09 · catalog · fixed*
 
 **Found by** the independent check of the fixes to restores and vouching, 2027-01-09.
 
-**How it showed.** A restarted router called an acknowledged commit `aborted`.
+**How it showed.** A new stream passed over that group's writes.
 
 **Cause.** A vouched catalog had forgotten an `addShard`. Running routers went on serving the group's ranges, but statuses and streams ask only the groups that are listed.
 

@@ -1,5 +1,7 @@
 # A copy's restore called a removed group's lost transaction committed
 
+*2027-01-09 · backups · fixed*
+
 **Found by** the independent check of the fixes to restores and vouching, 2027-01-09.
 
 **How it showed.** None of its writes was back, and its status went from unknown to `committed`.
