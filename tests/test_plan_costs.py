@@ -136,6 +136,14 @@ def test_a_sample_comes_from_all_over_the_collection(depot, before):
     assert len(drawn) > 700 and {key * 10 // COUNT for key in drawn} == {*range(10)}
 
 
+def test_no_stretch_of_fresh_documents_is_beyond_a_sample(db):
+    """The store's estimates of rows in memory err differently for each collection."""
+    for name in "abcdefgh":
+        db[name].insert_many({"_id": key} for key in range(8000))
+        drawn = [key for _ in range(30) for key in ids(db[name].aggregate([{"$sample": {"size": 100}}]))]
+        assert {key // 400 for key in drawn} == {*range(20)}
+
+
 @pytest.mark.parametrize("name", [lambda kind, n: f"{kind}:{n:08}", lambda kind, n: {"kind": kind, "n": n}], ids=["text", "object"])
 def test_keys_that_come_in_clusters_are_sampled_and_split_all_over(db, name):
     kinds = {n: ["customer", "shipment"][n * 2 // COUNT] for n in range(COUNT)}

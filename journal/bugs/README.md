@@ -514,6 +514,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A place filter matched any pair in a subdocument](queries/bug-place_filter_matches_any_pair_in_a_subdocument.md) | 2027-01-09 | fixed |
 | [A plain filter failed beside two megabytes of Spanish text](queries/bug-plain_filter_fails_beside_two_megabytes_of_spanish_text.md) | 2027-01-09 | fixed |
 | [A query of a view could not read its scores](queries/bug-query_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
+| [A sample never drew some stretches of fresh documents](queries/bug-sample_never_draws_a_stretch_of_fresh_documents.md) | 2027-01-09 | fixed |
 | [A shard key of `undefined` ended every stream with `updateLookup`](queries/bug-lookup_of_an_undefined_shard_key_ends_a_stream_for_good.md) | 2027-01-09 | fixed |
 | [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
 | [A stopped migration's late write landed in MongoDB after the cut-over](queries/bug-stopped_migrations_late_write_lands_in_mongodb.md) | 2027-01-09 | fixed |

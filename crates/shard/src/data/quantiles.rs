@@ -38,22 +38,23 @@ struct Quantiles<'a> {
     table: Table,
     first: Vec<u8>,
     last: Vec<u8>,
-    bytes: f64,
 }
 
 impl<'a> Quantiles<'a> {
     /// Nothing if the range has too few rows for the store to tell.
     fn of(view: View<'a>, table: Table, start: &[u8], end: &[u8]) -> Result<Option<Self>, StoreError> {
         let Some([first, last]) = outermost(view, table, start, end)? else { return Ok(None) };
-        let mut quantiles = Self { view, table, first, last, bytes: 0.0 };
-        quantiles.bytes = quantiles.bytes_before(end)?;
-        Ok(Some(quantiles).filter(|it| it.bytes > 0.0))
+        let quantiles = Self { view, table, first, last };
+        Ok((quantiles.bytes(&quantiles.first, end)? > 0.0).then_some(quantiles))
     }
 
     /// A key, which need not be a row's. If the estimates leap past the tolerance there, also the share that they leap by.
     ///
     /// A round bisects the bytes after those that its two ends share. Keys come in clusters that share many more, as compound
     /// ones do, so the next round begins from the outermost rows that are left.
+    ///
+    /// Each halving divides what share is left by the estimates of its two halves. Estimates of rows in memory can be a quarter
+    /// out, and need not grow with their range, so comparing them with one of the whole would put some rows at no share at all.
     fn at(&self, share: f64, tolerance: f64) -> Result<(Vec<u8>, f64), StoreError> {
         let (mut first, mut last) = (self.first.clone(), self.last.clone());
         let (mut below, mut above) = (0.0, 1.0);
@@ -62,21 +63,29 @@ impl<'a> Quantiles<'a> {
             let number = |key: &[u8]| {
                 (0..16).fold(0, |sum: u128, at| sum << 8 | u128::from(*key.get(shared + at).unwrap_or(&0)))
             };
-            let key = |number: u128| [&first[..shared], &number.to_be_bytes()].concat();
+            let after_last = [&last[..], &[0]].concat();
+            let key = |number: u128| {
+                [&first[..shared], &number.to_be_bytes()].concat().clamp(first.clone(), after_last.clone())
+            };
             let (mut low, mut high) = (number(&first), number(&last).saturating_add(1));
+            let (mut start, mut end) = (first.clone(), after_last.clone());
             for _ in 0..HALVINGS_PER_ROUND {
                 let middle = low.midpoint(high);
-                let before = self.bytes_before(&key(middle))? / self.bytes;
+                let cut = key(middle);
+                let (lower, upper) = (self.bytes(&start, &cut)?, self.bytes(&cut, &end)?);
+                if lower + upper == 0.0 {
+                    return Ok((start.min(last), above - below));
+                }
+                let before = below + (above - below) * lower / (lower + upper);
                 if (before - share).abs() <= tolerance {
-                    return Ok((key(middle).min(last).max(first), 0.0));
+                    return Ok((cut.min(last), 0.0));
                 } else if before < share {
-                    (low, below) = (middle, before);
+                    (low, start, below) = (middle, cut, before);
                 } else {
-                    (high, above) = (middle, before);
+                    (high, end, above) = (middle, cut, before);
                 }
             }
-            let (start, end) = (key(low).max(first.clone()), key(high).min([&last[..], &[0]].concat()));
-            match outermost(self.view, self.table, &start, (&end).max(&start))? {
+            match outermost(self.view, self.table, &start, &end)? {
                 Some(rows) if rows[0] < rows[1] => [first, last] = rows,
                 _ => return Ok((start.min(last), above - below)),
             }
@@ -84,9 +93,8 @@ impl<'a> Quantiles<'a> {
         Ok((first, above - below))
     }
 
-    fn bytes_before(&self, end: &[u8]) -> Result<f64, StoreError> {
-        let (table, start) = (self.table, &self.first[..]);
-        Ok(self.view.estimate_bytes(Scan { table, start, end: end.max(start), reverse: false, one_document: false })?
+    fn bytes(&self, start: &[u8], end: &[u8]) -> Result<f64, StoreError> {
+        Ok(self.view.estimate_bytes(Scan { table: self.table, start, end, reverse: false, one_document: false })?
             as f64)
     }
 }
