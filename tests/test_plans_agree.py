@@ -150,3 +150,14 @@ def test_a_transactions_cursor_gives_each_document_once_though_it_moves_them(cli
         collection.update_one({"_id": first["_id"]}, {"$set": {"total": 1999}}, session=session)
         collection.update_one({"_id": 1499}, {"$set": {"total": -1}}, session=session)
         assert sorted(ids([first, *cursor])) == [*range(1500)]
+
+
+@pytest.mark.waybill_only
+def test_a_transactions_pipeline_shows_no_later_write_to_a_collection_that_it_joins_through_a_view(client, db):
+    db.shipments.insert_many({"_id": id} for id in range(3000))
+    db.trucks.insert_one({"_id": 0})
+    db.command("create", "fleet", viewOn="trucks", pipeline=[])
+    with client.start_session() as session, session.start_transaction():
+        cursor = db.shipments.aggregate([{"$unionWith": "fleet"}], session, batchSize=2)
+        db.trucks.insert_one({"_id": -1}, session=session)
+        assert sorted(ids(cursor)) == [0, *range(3000)]

@@ -34,6 +34,8 @@ pub(crate) enum Aggregation {
         time: Option<(Timestamp, Pin)>,
         /// As in `Reader`.
         confined: Option<Box<Confinement>>,
+        /// Its own collection, and all that it may join, with views resolved.
+        reads: Box<[String]>,
     },
     Finished(Box<Sorter>),
 }
@@ -220,10 +222,11 @@ impl Operation {
                 start?
             }
         };
+        let reads = others.into_iter().chain([namespace.to_owned()]).collect();
         let aggregation = match start {
-            Start::Unfixed => self.open_pipeline(pipeline, None, None, hint).await?,
-            Start::At(time) => self.open_pipeline(pipeline, Some(time), None, hint).await?,
-            Start::Confined(it) => self.open_pipeline(pipeline, Some(it.time()), Some(it), hint).await?,
+            Start::Unfixed => self.open_pipeline(pipeline, reads, None, None, hint).await?,
+            Start::At(time) => self.open_pipeline(pipeline, reads, Some(time), None, hint).await?,
+            Start::Confined(it) => self.open_pipeline(pipeline, reads, Some(it.time()), Some(it), hint).await?,
             Start::Finished(time, results) => {
                 self.read_time = time;
                 Aggregation::Finished(results)
@@ -264,6 +267,7 @@ impl Operation {
     async fn open_pipeline(
         &mut self,
         mut pipeline: Pipeline,
+        reads: Box<[String]>,
         time: Option<Timestamp>,
         confined: Option<Box<Confinement>>,
         hint: Option<Document>,
@@ -272,7 +276,7 @@ impl Operation {
         self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
         let pacer = &mut self.worker.pacer();
         pipeline.open(&mut Reader { operation: self, time, hint, pacer, confined: confined.as_deref() }).await?;
-        Ok(Aggregation::Running { pipeline, time: pin, confined })
+        Ok(Aggregation::Running { pipeline, time: pin, confined, reads })
     }
 
     fn check_may_write_results(&self) -> Result<(), Cause> {
@@ -308,7 +312,7 @@ impl Aggregation {
         pacer: &mut Pacer,
     ) -> Result<Option<Document>, Cause> {
         match self {
-            Self::Running { pipeline, time, confined } => {
+            Self::Running { pipeline, time, confined, .. } => {
                 let (time, confined) = (time.as_ref().map(|(time, _)| *time), confined.as_deref());
                 Ok(pipeline.next(&mut Reader { operation, time, hint: None, pacer, confined }).await?.map(shared))
             }

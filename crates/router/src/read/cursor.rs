@@ -317,7 +317,7 @@ impl Operation {
         let cursors = &worker.process().cursors;
         for id in self.transaction().map(|transaction| transaction.cursors.clone()).unwrap_or_default() {
             let take = |it: &mut Cursor| {
-                Some((it.results.take_if(|results| results.has_more_to_read(it.namespace == written))?, it.time_left))
+                Some((it.results.take_if(|results| results.has_more_to_read(&it.namespace, written))?, it.time_left))
             };
             let Some((mut results, time_left)) = cursors.0.shard(&id).get_mut(&id).and_then(take) else { continue };
             let mut checked_out = CheckedOut(&worker, Some(id));

@@ -132,11 +132,10 @@ impl Results {
         Ok(documents)
     }
 
-    /// Whether it may yet read a collection, which is or is not the one that its cursor is named for.
-    pub(super) fn has_more_to_read(&self, is_of_collection: bool) -> bool {
-        // A pipeline may join any collection.
-        matches!(self.aggregation.as_deref(), Some(Aggregation::Running { .. }))
-            || is_of_collection && self.found.scan.as_ref().is_some_and(|scan| !scan.is_exhausted())
+    /// Whether it may yet read `collection`. Its cursor is named for `own`.
+    pub(super) fn has_more_to_read(&self, own: &str, collection: &str) -> bool {
+        matches!(self.aggregation.as_deref(), Some(Aggregation::Running { reads, .. }) if reads.iter().any(|it| it == collection))
+            || own == collection && self.found.scan.as_ref().is_some_and(|scan| !scan.is_exhausted())
     }
 
     /// Reads all the rest of a scan or a pipeline now. What memory cannot hold goes to the disk.
