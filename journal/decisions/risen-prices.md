@@ -16,7 +16,7 @@
 | **Charge the budget the old price, and a bounded allowance the rise** | Chosen |
 
 **The rule.** `work::repriced` runs a step, and is told what format 30 charged for it. Whatever more it costs comes from an allowance of five budgets, and then from the budget. Keys may take half a budget and text rose tenfold,
-so that holds all the text that 0.3.0 could index. Meters still show the whole, so callers give way as they should. A query's own polygon gets no allowance, and its comparisons get it only for four times the size of their document, or of the list that they sort.
+so that holds all the text that 0.3.0 could index. Meters still show the whole, so callers give way as they should. A query's own polygon gets no allowance, and its comparisons get it only for four times the size of their document, or of the list that they sort, and for the steps of a binary search.
 The same call counts the old price, by which [larger shapes wait for `finalize`](../bugs/limits/bug-undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups.md).
 
 The collator cannot be interrupted, so the odometer runs on during its calls, and a primary [keeps its lead](long-turns.md).

@@ -31,7 +31,11 @@ impl ItemOrder {
         for (place, (path, descends)) in self.0.iter().enumerate() {
             for mut items in std::mem::take(&mut tied) {
                 let mut keyed: Vec<_> = items.iter().map(|&item| (part(item, path.as_deref()), item)).collect();
-                keyed.sort_by(|(a, _), (b, _)| if *descends { b.compare(*a) } else { a.compare(*b) });
+                // Reversing twice leaves equal items in their order.
+                let turn = |keyed: &mut [_]| descends.then(|| keyed.reverse());
+                turn(&mut keyed);
+                crate::collation::sort_list(&mut keyed, |it| it.0);
+                turn(&mut keyed);
                 items.iter_mut().zip(&keyed).for_each(|(item, (_, sorted))| *item = *sorted);
                 if place + 1 < self.0.len() {
                     let runs = keyed.chunk_by(|(a, _), (b, _)| a.compare(*b).is_eq());

@@ -578,3 +578,29 @@ fn a_long_list_is_sorted_within_the_budget_where_letters_contract() {
         measured(|| update()?.apply(&document, &Filter::parse(&filter)?, &context)).unwrap();
     }
 }
+
+#[test]
+fn a_long_array_is_sorted_and_searched_within_the_budget_where_letters_contract() {
+    let spanish = Collation::parse(&raw(&doc! { "locale": "es" })).unwrap().unwrap();
+    let ids = |numbers: std::ops::Range<u32>| {
+        Vec::from_iter(numbers.map(|it| format!("{:032x}-end", xxhash_rust::xxh3::xxh3_128(&it.to_le_bytes()))))
+    };
+    let (document, listed) = (raw(&doc! { "a": ids(0..8000) }), ids(8000..16_000));
+    let matches = |filter| measured(|| Filter::parse(&spanish.attach(&raw(&filter)))?.matches(&document));
+    assert_eq!(matches(doc! { "a": { "$in": &listed } }), Ok(false));
+    assert_eq!(matches(doc! { "a": { "$all": ids(0..8000) } }), Ok(true));
+    for sorted in [doc! { "$sortArray": { "input": "$a", "sortBy": -1 } }, doc! { "$maxN": { "input": "$a", "n": 9 } }]
+    {
+        assert_eq!(matches(doc! { "$expr": { "$isArray": sorted } }), Ok(true));
+    }
+    let context = UpdateContext { now: DateTime::MIN, timestamp: Timestamp { time: 1, increment: 1 } };
+    let filter = spanish.attach(&raw(&doc! {}));
+    for update in [
+        doc! { "$pullAll": { "a": &listed } },
+        doc! { "$addToSet": { "a": { "$each": &listed } } },
+        doc! { "$push": { "a": { "$each": ["5"], "$sort": 1 } } },
+    ] {
+        let update = || Update::of_query(&raw(&doc! { "u": update }), &filter);
+        measured(|| update()?.apply(&document, &Filter::parse(&filter)?, &context)).unwrap();
+    }
+}

@@ -1,4 +1,4 @@
-//! Sorting a list for binary search. Where letters may contract, each comparison is priced as if both texts were read whole,
+//! Sorting a list, and searching it. Where letters may contract, each comparison is priced as if both texts were read whole,
 //! at their slowest. So a long list is first put in order by its keys, which read each text once.
 
 use super::{Collation, price, sparing};
@@ -19,6 +19,19 @@ pub(crate) fn sort_list<T>(items: &mut [T], value_of: impl Fn(&T) -> Value<'_>) 
         });
     }
     sparing(bytes, || items.sort_by(|a, b| value_of(a).compare(value_of(b))));
+}
+
+/// Runs a binary search of a sorted list for `sought`. Each of its steps reads that again, and an item of about its size.
+pub(crate) fn seeking<T>(list_length: usize, sought: Value, search: impl FnOnce() -> T) -> T {
+    if list_length < KEYED_LENGTH_MIN || Collation::current().is_simple() {
+        return search();
+    }
+    sparing(sought.bytes.len() * list_length.ilog2() as usize, search)
+}
+
+/// The place of an item that equals `sought`.
+pub(crate) fn find_in_list<T>(items: &[T], value_of: impl Fn(&T) -> Value<'_>, sought: Value) -> Option<usize> {
+    seeking(items.len(), sought, || items.binary_search_by(|item| value_of(item).compare(sought)).ok())
 }
 
 /// Of equal items, the first stays.

@@ -19,7 +19,7 @@ use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, spec::BinarySu
 
 pub(crate) use self::{
     icu::{append_key, compare},
-    lists::{sort_distinct, sort_list},
+    lists::{find_in_list, seeking, sort_distinct, sort_list},
     price::sparing,
 };
 use crate::{

@@ -103,5 +103,5 @@ fn take(call: &Call, arrange: fn(&mut Vec<Value>)) -> Result<ValueBuf> {
 
 fn ascending(items: &mut Vec<Value>) {
     items.retain(|item| !item.is_nullish());
-    items.sort_by(|a, b| a.compare(*b));
+    crate::collation::sort_list(items, |it| *it);
 }

@@ -85,7 +85,8 @@ impl Order {
         let entries = &self.0[within.clone()];
         let count =
             |is_before: fn(Ordering) -> bool| entries.partition_point(|it| is_before(it.0.view().compare(value)));
-        let (equal, greater) = (count(Ordering::is_lt), count(Ordering::is_le));
+        let (equal, greater) =
+            crate::collation::seeking(entries.len(), value, || (count(Ordering::is_lt), count(Ordering::is_le)));
         let bounds = [0, equal, greater, entries.len()];
         let start = |order: &Ordering| (*order as isize + 1) as usize;
         let (first, last) = (accepted.iter().map(start).min(), accepted.iter().map(start).max());
@@ -95,7 +96,8 @@ impl Order {
     /// The first place from `from` on that has this value.
     pub(super) fn find(&self, value: Value, from: usize) -> Option<usize> {
         let is_before = |it: &(ValueBuf, u32)| it.0.view().compare(value).then((it.1 as usize).cmp(&from)).is_lt();
-        let (found, place) = self.0.get(self.0.partition_point(is_before))?;
+        let (found, place) =
+            self.0.get(crate::collation::seeking(self.0.len(), value, || self.0.partition_point(is_before)))?;
         found.view().equals(value).then_some(*place as usize)
     }
 

@@ -78,7 +78,7 @@ impl Probe for Tally<'_> {
     }
 
     fn passes(&self, value: Value, _: &mut Option<usize>) -> Result<bool> {
-        if let Ok(place) = self.values.binary_search_by(|listed| listed.view().compare(value))
+        if let Some(place) = crate::collation::find_in_list(self.values, ValueBuf::view, value)
             && !self.seen[place].replace(true)
         {
             self.unseen.set(self.unseen.get() - 1);
@@ -94,7 +94,7 @@ impl Test {
         Ok(match self {
             Self::Compare(comparison, operand) => comparison.holds(value, operand.view()),
             Self::In(values, regexes) => {
-                values.binary_search_by(|listed| listed.view().compare(value.or_null())).is_ok()
+                crate::collation::find_in_list(values, ValueBuf::view, value.or_null()).is_some()
                     || any(regexes, |regex| matches_regex(regex, value))?
             }
             Self::All(values) => values.iter().all(|listed| listed.view().equals(value)),

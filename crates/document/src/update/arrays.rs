@@ -101,7 +101,7 @@ pub(super) fn add_to_set(values: Value, old: Value, mut target: Target) -> Resul
         let mut absent: Vec<_> = values.items().enumerate().map(|(place, value)| (value, Some(place))).collect();
         crate::collation::sort_distinct(&mut absent, |it| it.0);
         for item in old.items() {
-            if let Ok(found) = absent.binary_search_by(|(value, _)| value.compare(item)) {
+            if let Some(found) = crate::collation::find_in_list(&absent, |it| it.0, item) {
                 absent[found].1 = None;
             }
         }
@@ -140,7 +140,7 @@ impl Pull {
         let mut kept = Vec::new();
         for item in old.items() {
             let pulled = match self {
-                Self::AnyOf(values) => values.binary_search_by(|value| value.view().compare(item)).is_ok(),
+                Self::AnyOf(values) => crate::collation::find_in_list(values, ValueBuf::view, item).is_some(),
                 Self::Passing(condition) => condition.matches_leaf(item)?,
                 Self::DocumentsMatching(condition) => item.is_document() && condition.matches(item)?,
             };
