@@ -157,6 +157,18 @@ def test_an_item_of_a_series_is_picked_by_its_value_as_it_was_written(db):
 
 
 @pytest.mark.waybill_only
+def test_one_array_filter_picks_the_same_items_in_the_meta_field_and_beside_it(db):
+    readings = db.create_collection("readings", timeseries=SERIES)
+    items = [{"place": 0}, {"place": UNSORTED}]
+    readings.insert_one({"at": NOW, "reefer": items, "log": items})
+    update = {"$set": {"reefer.$[it].seen": 1, "log.$[it].seen": 1}, "$inc": {"reefer.$[it].count": 1}}
+    readings.update_many({}, update, array_filters=[{"$or": [{"it.place": UNSORTED}, {"it": 5}]}])
+    reading = readings.find_one()
+    assert reading["reefer"] == [items[0], items[1] | {"seen": 1, "count": 1}]
+    assert reading["log"] == [items[0], items[1] | {"seen": 1}]
+
+
+@pytest.mark.waybill_only
 def test_the_event_of_a_series_creation_makes_a_copy(db):
     with db.watch(show_expanded_events=True) as stream:
         readings = db.create_collection("readings", timeseries=SERIES)

@@ -4,7 +4,7 @@
 //! Invariant: a collection sorts all that it stores or nothing, for as long as it lasts. Sorting changes shard keys and the
 //! meaning of a pair of coordinates, so it never begins among measurements that were stored as they were written.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use bson::{RawDocument, RawDocumentBuf, cstr, raw::CStr};
 
@@ -13,6 +13,9 @@ use crate::{
     value::{Kind, Value, ValueBuf, Writer},
     work,
 };
+
+/// Ends the identifier of an array filter's sorted twin.
+const TWIN_SUFFIX: &str = "InMetaField";
 
 /// One whose names are sorted. Each method gives nothing if there is nothing to change, or that would be too much work.
 #[derive(Clone, Debug)]
@@ -86,30 +89,59 @@ impl MetaField {
 
     /// A statement, as in `Update::parse`, that sorts whatever it makes.
     pub fn sorting_update(&self, statement: &RawDocument) -> RawDocumentBuf {
-        let (mut sorted, name) = (self.sort(statement, Role::Statement), ValueBuf::from(&*self.0));
-        if let Some(filters) = self.sort_array_filters(statement.into()) {
-            sorted = Some(path::with(sorted.as_deref().unwrap_or(statement).into(), "arrayFilters", filters.view()));
-        }
-        path::with(sorted.as_deref().unwrap_or(statement).into(), Update::META_FIELD, name.view())
+        let (sorted, name) = (self.sort(statement, Role::Statement), ValueBuf::from(&*self.0));
+        let statement = sorted.as_deref().unwrap_or(statement);
+        let filtered = self.sort_array_filters(statement.into());
+        path::with(filtered.as_deref().unwrap_or(statement).into(), Update::META_FIELD, name.view())
     }
 
-    /// Those whose identifiers pick items within the field, and nowhere else.
-    fn sort_array_filters(&self, statement: Value) -> Option<ValueBuf> {
+    /// Those whose identifiers pick items within the field. One that serves other fields too gets a sorted twin.
+    fn sort_array_filters(&self, statement: Value) -> Option<RawDocumentBuf> {
         let filters = Some(statement.get("arrayFilters")).filter(|it| it.kind == Kind::Array)?;
         let operators = Some(statement.get("u")).filter(|it| it.is_operator())?;
-        let mut is_within = BTreeMap::new();
+        let (mut within, mut elsewhere, mut twinned) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (path, _) in operators.fields().filter(|it| it.1.is_document()).flat_map(|it| it.1.fields()) {
-            for identifier in path.split('.').filter_map(update::identifier) {
-                *is_within.entry(identifier).or_insert(true) &= path::is_within(path, &self.0);
+            let used = if path::is_within(path, &self.0) { &mut within } else { &mut elsewhere };
+            used.extend(path.split('.').filter_map(update::identifier));
+        }
+        let mut new_filters = Vec::new();
+        for filter in filters.items() {
+            let identifier = identifier_of(filter).filter(|it| within.contains(it));
+            match identifier.and_then(|it| Some((it, Self::named(it).sort_filter(filter.document()?)?))) {
+                None => new_filters.push(ValueBuf::from(filter)),
+                Some((identifier, sorted)) if elsewhere.contains(identifier) => {
+                    twinned.insert(identifier);
+                    new_filters.extend([filter.into(), twin_of(Value::from(&sorted), identifier)]);
+                }
+                Some((_, sorted)) => new_filters.push(Value::from(&sorted).into()),
             }
         }
+        let statement = path::with(statement, "u", Value::from(&self.using_twins(operators, &twinned)));
+        let new_filters = ValueBuf::array(new_filters.iter().map(ValueBuf::view));
+        Some(path::with(Value::from(&statement), "arrayFilters", new_filters.view()))
+    }
+
+    fn using_twins(&self, operators: Value, twinned: &BTreeSet<&str>) -> RawDocumentBuf {
+        let step = |step: &str| match update::identifier(step).filter(|it| twinned.contains(it)) {
+            Some(identifier) => format!("$[{identifier}{TWIN_SUFFIX}]"),
+            None => step.to_owned(),
+        };
         let mut out = Writer::new();
-        for (place, filter) in filters.fields() {
-            let identifier = identifier_of(filter).filter(|it| is_within.get(it) == Some(&true));
-            let sorted = identifier.and_then(|it| Self::named(it).sort_filter(filter.document()?));
-            out.field(place, sorted.as_ref().map_or(filter, Value::from));
+        for (operator, paths) in operators.fields() {
+            if twinned.is_empty() || !paths.is_document() {
+                out.field(operator, paths);
+                continue;
+            }
+            let open = out.open(operator, paths.kind);
+            for (path, operand) in paths.fields() {
+                match path::is_within(path, &self.0) {
+                    true => out.field(Vec::from_iter(path.split('.').map(step)).join("."), operand),
+                    false => out.field(path, operand),
+                }
+            }
+            out.close(open);
         }
-        Some(ValueBuf::new(Kind::Array, &[out.finish().as_bytes()]))
+        out.finish()
     }
 
     /// Whether the side of this bound that a shard key is on can depend on the order of its names.
@@ -174,4 +206,20 @@ fn identifier_of<'a>(filter: Value<'a>) -> Option<&'a str> {
         "$and" | "$or" | "$nor" if value.is_container() => value.fields().find_map(|it| identifier_of(it.1)),
         _ => name.split('.').next().filter(|root| !root.starts_with('$')),
     })
+}
+
+/// An array filter, or a list of its branches, with the twin's name for its identifier.
+fn twin_of(filter: Value, identifier: &str) -> ValueBuf {
+    let mut out = Writer::new();
+    for (name, value) in filter.fields() {
+        let has_branches = filter.is_array() || matches!(name, "$and" | "$or" | "$nor");
+        if has_branches && value.is_container() {
+            out.field(name, twin_of(value, identifier).view());
+        } else if path::is_within(name, identifier) {
+            out.field([identifier, TWIN_SUFFIX, &name[identifier.len()..]].concat(), value);
+        } else {
+            out.field(name, value);
+        }
+    }
+    out.into_value(filter.kind)
 }
