@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
@@ -152,7 +152,10 @@ impl Definition {
             command.append(MetaField::KEEP_ORDER, keeps);
             match client.change(&self.database, &command) {
                 // From 0.3.0, which can only keep the order.
-                Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => {}
+                Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => ensure!(
+                    keeps,
+                    "a time series cannot sort its metaField until the target has been upgraded, and that is finalised"
+                ),
                 outcome => return outcome,
             }
         }
