@@ -1,13 +1,16 @@
 """A time series goes through mongodump and mongorestore, and to MongoDB and back. `make test-tools` installs them."""
 
 import datetime
+import os
+import shutil
+import signal
 import subprocess
 from types import SimpleNamespace
 
 import pytest
 from harness import ROOT, Cluster, fails, free_ports
 from pymongo import MongoClient
-from tools import contents, definition, relay, waybill
+from tools import contents, definition, finish, relay, started, wait_for, waybill
 
 pytestmark = pytest.mark.waybill_only
 
@@ -168,3 +171,19 @@ def test_a_migration_to_mongodb_lists_a_time_series_as_an_obstacle(uri, db, mong
     stock(db)
     flags = ["--from", uri, "--to", mongodb[0], "--state", tmp_path, "--collection", f"{db.name}.*"]
     assert "a time series" in waybill("migrate", *flags, "--check", succeeds=False)
+
+
+def test_a_migration_waits_for_a_stopped_runs_connections_to_a_lone_mongodb(uri, db, mongodb, tmp_path):
+    db.invoices.insert_one({"_id": 1})
+    flags = ["migrate", "--from", uri, "--to", mongodb[0], "--collection", f"{db.name}.*", "--state"]
+    with started(*flags, tmp_path / "first") as stopped:
+        wait_for(stopped, "Following")
+        stopped.send_signal(signal.SIGSTOP)  # As on a machine that has failed, its connections stay open.
+        os.waitpid(stopped.pid, os.WUNTRACED)
+        db.invoices.insert_one({"_id": 2})
+        with started(*flags, shutil.copytree(tmp_path / "first", tmp_path / "second"), "--cut-over") as cut_over:
+            wait_for(cut_over, "still has a connection")
+            assert mongodb[1][db.name].invoices.distinct("_id") == [1]
+            stopped.kill()
+            finish(cut_over)
+    assert contents(mongodb[1][db.name].invoices) == contents(db.invoices)

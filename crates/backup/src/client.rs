@@ -3,6 +3,7 @@
 //! Invariant: a command that changes anything is repeated only once its earlier copy is harmless, since a router that is
 //! paused may run that at any later time. The copy's permit is revoked, and an insert is a retryable write besides.
 
+mod in_flight;
 mod transactions;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
 
+use self::in_flight::InFlight;
 use crate::definition::list_names;
 
 pub(crate) const ADMIN: &str = "admin";
@@ -50,6 +52,7 @@ pub(crate) struct Client {
     losses: Option<i64>,
     stops_at_losses: bool,
     uses_transactions: bool,
+    in_flight: Option<InFlight>,
     /// See `only_while`.
     needed: Vec<String>,
     pub(crate) is_sharded: bool,
@@ -129,6 +132,7 @@ impl Client {
             losses: None,
             stops_at_losses: false,
             uses_transactions: false,
+            in_flight: None,
             needed: Vec::new(),
             is_sharded: deployment.is_sharded(),
             reply_limit: REPLY_LIMIT,
@@ -228,7 +232,7 @@ impl Client {
     pub(crate) fn change_with_reply(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
         let mut patience = Patience::default();
         loop {
-            let error = match self.run_with_permit(database, command, &[]) {
+            let error = match self.run_change(database, command) {
                 Err(error) => error,
                 reply => return reply,
             };
@@ -269,10 +273,20 @@ impl Client {
         command: &RawDocument,
         documents: &[RawDocumentBuf],
     ) -> Result<RawDocumentBuf> {
+        self.run_once_after(|_| Ok(()), database, command, documents)
+    }
+
+    fn run_once_after(
+        &mut self,
+        first: impl FnOnce(&str) -> Result<()>,
+        database: &str,
+        command: &RawDocument,
+        documents: &[RawDocumentBuf],
+    ) -> Result<RawDocumentBuf> {
         let mut command = command.to_owned();
         command.append(cstr!("lsid"), &self.session);
         self.cluster_time.iter().for_each(|time| command.append(cstr!("$clusterTime"), time));
-        let reply = self.caller.call_with(database, &command, documents, self.reply_limit)?;
+        let reply = self.caller.call_with(first, database, &command, documents, self.reply_limit)?;
         self.cluster_time = reply.get_document("$clusterTime").ok().map(ToOwned::to_owned).or(self.cluster_time.take());
         match reply.get_document("writeConcernError").unwrap_or(&reply) {
             failure if failure.get_str("errmsg").is_ok() => Err(Refusal::read(failure).into()),

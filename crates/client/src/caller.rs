@@ -62,12 +62,14 @@ impl Deployment {
 impl Caller {
     /// Sends a command once. An error means that no reply came; the reply may itself report a failure.
     pub fn call(&mut self, database: &str, command: &RawDocument, limit: Duration) -> anyhow::Result<RawDocumentBuf> {
-        self.call_with(database, command, &[], limit)
+        self.call_with(|_| Ok(()), database, command, &[], limit)
     }
 
     /// The documents of an insert go beside its command, where they may be as deep as a command may.
+    /// `first` is given the chosen server's address, and nothing is sent unless it succeeds.
     pub fn call_with(
         &mut self,
+        first: impl FnOnce(&str) -> anyhow::Result<()>,
         database: &str,
         command: &RawDocument,
         documents: &[RawDocumentBuf],
@@ -82,6 +84,7 @@ impl Caller {
                 Some(server) => server,
                 None => self.pool.select(self.failed, deadline).await?,
             };
+            first(&self.pool.topology.servers[server].address)?;
             let answered = self.pool.round_trip(server, &mut request, &mut reply, deadline).await;
             answered.inspect_err(|_| self.failed = Some(server))?;
             self.server = Some(server);

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::LazyLock;
 
+use bson::oid::ObjectId;
 use bson::{RawDocument, rawdoc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -32,6 +34,7 @@ impl Connection {
         let stream = dialer.connect(address).await?;
         let mut connection = Self { stream, request_id: 0 };
         let client = rawdoc! {
+            "application": {"name": application_name()},
             "driver": {"name": "waybill-bench", "version": env!("CARGO_PKG_VERSION")},
             "os": {"type": std::env::consts::OS},
         };
@@ -74,6 +77,12 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// By this a server tells this process's connections from all others.
+pub fn application_name() -> &'static str {
+    static NAME: LazyLock<String> = LazyLock::new(|| format!("waybill-{}", ObjectId::new()));
+    &NAME
 }
 
 /// Replaces `request` with a message. [`Connection::round_trip`] numbers it.

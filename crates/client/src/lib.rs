@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bson::{RawDocument, RawDocumentBuf};
 pub use caller::{Caller, Deployment};
+pub use connection::application_name;
 pub use error::{Error, is_passing};
 pub use pool::Pool;
 pub use session::{ClusterTime, Command, ReadConcern, Session};
@@ -45,6 +46,11 @@ pub fn run_on(uri: &str, database: &str, command: &RawDocument) -> anyhow::Resul
 /// Like `run_on_admin`, for a command that a router can answer even when it is cut off from the nodes.
 pub fn ask_any_router(uri: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
     block_on(topology::ask_any(uri, command))
+}
+
+/// Like `ask_any_router`, but of the server at that address, with the URI's login. Nothing if no process listens there.
+pub fn ask_if_listening(uri: &str, address: &str, command: &RawDocument) -> anyhow::Result<Option<RawDocumentBuf>> {
+    block_on(topology::ask_one(uri, address, command))
 }
 
 /// Runs `future`, and the tasks that it spawns locally, on this thread.

@@ -131,7 +131,19 @@ impl Server {
 pub(crate) async fn ask_any(uri: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
     let uri = Uri::parse(uri)?;
     let (mut connection, _) = first_hello(&Dialer::new(&uri)?, &uri.hosts).await?;
-    let reply = ask(&mut connection, command).await?;
+    ask_for_success(&mut connection, command).await
+}
+
+pub(crate) async fn ask_one(uri: &str, address: &str, command: &RawDocument) -> anyhow::Result<Option<RawDocumentBuf>> {
+    let dialer = Dialer::new(&Uri::parse(uri)?)?;
+    match timeout(CONNECT_TIMEOUT, Connection::open(&dialer, address, &mut Vec::new())).await.context("no answer")? {
+        Err(error) if error.kind() == std::io::ErrorKind::ConnectionRefused => Ok(None),
+        connection => ask_for_success(&mut connection?, command).await.map(Some),
+    }
+}
+
+async fn ask_for_success(connection: &mut Connection, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
+    let reply = ask(connection, command).await?;
     reply.get_str("errmsg").map_or_else(|_| Ok(reply.clone()), |message| bail!("{message}"))
 }
 

@@ -84,6 +84,7 @@ impl MigrateArgs {
             ensure!(self.cut_over, "this migration has been cut over; to begin another, use a new --state");
             return cut_over::confirm_again(&file, &source, &target);
         }
+        Client::new(&target, 0)?.await_earlier_changes(&to, &file.in_flight_path())?;
         if file.state.token.is_none() {
             survey()?;
         }

@@ -53,8 +53,11 @@ impl<'a> Migration<'a> {
         target.begin_changes(SCRATCH)?;
         let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
         file.state.token = Some(Exact(stream.token().clone()));
-        if !target.is_waybill()? && target.has_retryable_writes()? {
-            replace_sessions(&mut target, file, args.threads)?;
+        if !target.is_waybill()? {
+            target.note_changes_in(file.in_flight_path())?;
+            if target.has_retryable_writes()? {
+                replace_sessions(&mut target, file, args.threads)?;
+            }
         }
         let (mirrors, now) =
             (Mirrors::start(sides, args.threads, &file.state.sessions, target.is_waybill()?), Instant::now());

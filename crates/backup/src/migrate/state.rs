@@ -89,6 +89,11 @@ impl StateFile {
         &self.state.selection
     }
 
+    /// Where a run notes the changes that it has on their way to MongoDB.
+    pub(super) fn in_flight_path(&self) -> PathBuf {
+        self.directory.join("in-flight")
+    }
+
     /// Forgets what has not been saved.
     pub(super) fn reload(&mut self) -> Result<()> {
         let path = self.directory.join(FILE);
