@@ -153,6 +153,28 @@ def test_mongodb_keeps_a_whole_time_series_through_its_replacement(db, mongodb, 
     assert by_id(theirs.find()) == by_id(MEASUREMENTS) and definition(theirs) == dumped
 
 
+@pytest.mark.parametrize(
+    ("live", "dumped"),
+    [
+        ({}, {"expireAfterSeconds": 10**9}),
+        ({"expireAfterSeconds": 10**9}, {}),
+        ({}, {"timeseries": {**SERIES, "granularity": "hours"}}),
+        ({}, {"timeseries": {"timeField": "at", "metaField": "sensor", "bucketMaxSpanSeconds": 10**6, "bucketRoundingSeconds": 10**6}}),
+    ],
+)
+def test_mongodbs_time_series_is_not_dropped_for_options_that_can_be_changed(db, mongodb, tmp_path, live, dumped):
+    theirs, measurement = mongodb[1][db.name], {"_id": 1, "at": datetime.datetime.now(datetime.UTC)}
+    readings = theirs.create_collection("readings", **{"timeseries": SERIES, **dumped})
+    readings.insert_one(measurement)
+    before = definition(readings), list(readings.find())
+    waybill("export", "--uri", mongodb[0], "--db", db.name, "--out", tmp_path)
+    readings.drop()
+    theirs.create_collection("readings", timeseries=SERIES, **live).insert_one({**measurement, "_id": 2})
+    with relay(SimpleNamespace(ports=[mongodb[1].address[1]]), lambda _, command, __: command.get("drop") == "readings") as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    assert (definition(readings), list(readings.find())) == before
+
+
 def test_buckets_without_metadata_are_unpacked_or_refused(uri, db, tmp_path):
     options = stock(db).options()
     waybill("export", "--uri", uri, "--db", db.name, "--out", tmp_path)
