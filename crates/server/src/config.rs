@@ -24,6 +24,11 @@ pub fn mark_file(mark_dir: &Path, cluster: &str, group: GroupId, member: MemberI
     mark_dir.join(format!("waybill.{cluster}.{}.{member}.mark", GroupName(group)))
 }
 
+/// Whether `mark_file` could give this name, for any cluster and member.
+pub(crate) fn is_mark_name(name: &str) -> bool {
+    matches!(Vec::from_iter(name.split('.'))[..], ["waybill", _, _, _, "mark"])
+}
+
 #[derive(clap::Args, Serialize)]
 pub struct NodeArgs {
     /// `catalog`, or g0, g1, ...

@@ -10,7 +10,7 @@ use procfs::process::{FDInfo, FDTarget};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark, VmClock};
 
-use crate::config::NodeConfig;
+use crate::config::{NodeConfig, is_mark_name};
 use crate::{Settings, close_to_others, mark_file, process};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -63,7 +63,7 @@ impl Disk {
         let mark_file = mark_file(mark_dir, cluster, group.0, *member);
         check_in_memory(mark_file.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")), mark_dir)?;
         let name = mark_file.file_name().unwrap_or_default().to_string_lossy();
-        if let Some(held) = mark_in_use(data_dir).filter(|held| !held.starts_with(&*name)) {
+        if let Some(held) = mark_in_use(data_dir).filter(|held| *held != name) {
             bail!("the node on {} has the mark {held}, and not {name}; check --group and --member", data_dir.display());
         }
         open_vmclock(settings).map(drop)
@@ -137,8 +137,8 @@ fn mark_in_use(data_dir: &Path) -> Option<String> {
     procfs::process::all_processes().ok()?.flatten().find_map(|process| {
         let path = |file: FDInfo| if let FDTarget::Path(path) = file.target { Some(path) } else { None };
         let open = Vec::from_iter(process.fd().ok()?.flatten().filter_map(path));
-        let mut names = open.iter().filter_map(|path| path.file_name()?.to_str());
-        open.contains(&data_dir).then(|| names.find(|name| name.contains(".mark")))?.map(str::to_owned)
+        let mut names = open.iter().filter_map(|path| Some(path.file_name()?.to_str()?.trim_end_matches(" (deleted)")));
+        open.contains(&data_dir).then(|| names.find(|name| is_mark_name(name)))?.map(str::to_owned)
     })
 }
 
@@ -185,4 +185,18 @@ fn is_owned_by(data_dir: &Path, cluster: &str) -> anyhow::Result<bool> {
         }
     }
     Ok(false)
+}
+
+#[test]
+fn only_a_mark_is_taken_for_the_mark_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let create = |name| File::create(directory.path().join(name)).unwrap();
+    let _open = [File::open(&directory).unwrap(), create("db.market.log"), create("waybill.mark")];
+    assert_eq!(mark_in_use(directory.path()), None);
+
+    let name = "waybill.freight.g0.1.mark";
+    let _mark = create(name);
+    assert_eq!(mark_in_use(directory.path()).as_deref(), Some(name));
+    fs::remove_file(directory.path().join(name)).unwrap();
+    assert_eq!(mark_in_use(directory.path()).as_deref(), Some(name));
 }
