@@ -59,6 +59,14 @@ def test_nothing_is_replaced_without_its_unique_index_or_shard_key(own, client, 
     assert state(client) == before
 
 
+def test_nothing_is_replaced_if_a_new_view_is_refused(own, client, monday):
+    view = {"options": {"viewOn": "invoices", "pipeline": [{"$noSuchStage": 1}]}, "type": "view"}
+    (monday / "shop/unpaid.metadata.json").write_text(json.dumps(view))
+    before = state(client)
+    assert "no collection was replaced" in waybill("import", "--uri", own.uri, "--from", monday, "--drop", succeeds=False)
+    assert state(client) == before
+
+
 def test_a_view_and_its_collection_change_places_or_stay(own, client, tmp_path):
     shop = client.shop
     shop.invoices.insert_one({"_id": 1})

@@ -27,7 +27,7 @@ Earlier checks left these with no script. "Read" means that the verdict rests on
 | A migration brings back a time series' dropped index | Fixed earlier, by `create_without_indexes`. Read. |
 | A write to the target after its digest is not seen | True; the manual forbids using the target then. The changelog claimed more, and is corrected. |
 | An import refuses old duplicates under a shard key's `prepareUnique` | **Fixed** for Waybill, if the user may restore: `test_old_duplicates_of_a_shard_key_pass_its_prepare_unique`. |
-| `import --drop` replaces collections though a new view is refused | True, by reading: that view replaces nothing, and is reported with exit 1. The manual's "every view has been made" holds only for views that replace something. Left. |
+| `import --drop` replaces collections though a new view is refused | **Fixed:** `test_nothing_is_replaced_if_a_new_view_is_refused`. |
 | It refuses nested views whose live ones have another collation (167) | True, staged. Nothing is replaced; drop the views first. Left. |
 | It fails with 166 in MongoDB, renaming a name aside | By reading, a time series that a view is to replace. MongoDB renames none, and the steps are undone. Left. |
 | A time series' refused index fails `import --drop` among its swaps | Fixed earlier: the swap makes only the indexes that the stand-in took. Read. |

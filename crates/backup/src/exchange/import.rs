@@ -239,7 +239,14 @@ fn load_archive(
 
 /// Puts every stand-in in its collection's place or, unless all are whole, none.
 fn replace(client: &mut Client, jobs: &[Job], loaded: Result<Vec<Option<Loaded>>>) -> Result<()> {
+    let mut replacements = jobs.iter().filter_map(|job| job.replacement.as_ref()).peekable();
+    if replacements.peek().is_none() {
+        return loaded.map(drop);
+    }
     let whole = loaded.and_then(|loaded| {
+        for (job, _) in jobs.iter().zip(&loaded).filter(|(_, loaded)| loaded.is_none()) {
+            ensure!(!job.source.definition.is_view(), "{}: --drop needs every view to be made", job.failure());
+        }
         let replacing =
             jobs.iter().zip(loaded).filter_map(|(job, loaded)| Some((job, job.replacement.as_ref()?, loaded)));
         let check = |(job, replacement, loaded): (_, _, Option<Loaded>)| {
@@ -250,10 +257,6 @@ fn replace(client: &mut Client, jobs: &[Job], loaded: Result<Vec<Option<Loaded>>
         };
         replacing.map(check).collect::<Result<Vec<_>>>()
     });
-    let mut replacements = jobs.iter().filter_map(|job| job.replacement.as_ref()).peekable();
-    if replacements.peek().is_none() {
-        return whole.map(drop);
-    }
     whole.context(NONE_REPLACED).and_then(|whole| Replacement::complete_all(client, &whole)).inspect_err(|error| {
         let kept = error.downcast_ref().map(|HalfReplaced { stand_in }| stand_in);
         let mut unwanted = replacements.filter(|it| Some(&it.stand_in.name) != kept);
