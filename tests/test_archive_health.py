@@ -170,6 +170,26 @@ def test_damage_beside_a_later_base_spares_earlier_times(source, target, tmp_pat
         restore(new.uri, tmp_path, archived(client, tmp_path), "--drop")
 
 
+def test_an_earlier_base_stands_in_for_a_damaged_one(source, target, tmp_path):
+    (old, client), (new, restored) = source, target
+    client.shop.things.insert_many({"_id": n} for n in range(3))
+    with following(old.uri, tmp_path):
+        client.shop.things.delete_one({"_id": 0})
+        client.shop.others.insert_one({})
+    with following(old.uri, tmp_path, "--base-every-hours", 0.00001):
+        eventually(lambda: latest_base(tmp_path), "there is another base")
+    with following(old.uri, tmp_path):
+        client.shop.things.update_one({"_id": 1}, {"$set": {"paid": True}})
+        moment = archived(client, tmp_path)
+    first, *later = sorted((tmp_path / "bases").glob("[0-9]*"))
+    for base in later:
+        base.write_bytes(b"damage")
+    assert "Trying the base before it" in restore(new.uri, tmp_path, moment)
+    assert everything(restored) == everything(client)
+    first.write_bytes(b"damage")
+    assert "nothing was changed" in restore(new.uri, tmp_path, moment, "--drop", succeeds=False)
+
+
 def test_no_time_after_a_lost_segment_is_offered(source, tmp_path):
     old, client = source
     with following(old.uri, tmp_path):

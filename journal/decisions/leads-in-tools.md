@@ -19,7 +19,7 @@ Earlier checks left these with no script. "Read" means that the verdict rests on
 | A backup stores placeholders as empty collections | Fixed earlier: it refuses a closed name. Read. |
 | A lasting error stalls the archive with no `GAP` | Fixed earlier: it makes one after 15 s. Read. |
 | A passing error just after `GAP` makes the archiver forget it | **Fixed.** The patrol had passed the lost chunk: `a_lost_chunk_is_missed_at_every_look`. |
-| A damaged base refuses a restore that an earlier base could give | True, by reading: only the latest base before that time is tried. It refuses, with nothing changed. Left. |
+| A damaged base refuses a restore that an earlier base could give | **Fixed:** `test_an_earlier_base_stands_in_for_a_damaged_one`. |
 | A restore that is resumed without its `--part` starts afresh | Only while it is loading, when nothing is in place. It costs time alone. Read. |
 | `migrate`: a collection dropped from the target; a unique index that only the target has; a forgotten `--exclude` | Fixed earlier; `tests/test_migrate.py`. |
 | Twins cannot be migrated to a sharded MongoDB | One of its shards cannot hold two. The cut-over names one, and fails. Read. |

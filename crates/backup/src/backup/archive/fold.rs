@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use bson::{Document, RawDocument};
+use bson::{Document, RawDocument, Timestamp};
 use waybill_document::{field, show};
 
 use super::buckets::{each_in_order, hash_of_id, hashes_in};
 use super::catalog::{self, collections_at, users_and_roles_at};
 use super::chunks::Chunk;
-use super::layout::Archive;
+use super::layout::{Archive, Segment};
 use super::moment::{Moment, RestorePoint};
 use super::outcomes::write_outcomes;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
@@ -44,6 +44,10 @@ type Wanted<'a> = BTreeMap<u64, &'a Definition>;
 #[derive(Default)]
 struct Twins(Vec<Version>);
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the base {0}")]
+struct UnreadableBase(u64);
+
 /// `choices` are as for `--collection`. With none, it has every collection. It has only this share of their documents.
 pub(in crate::backup) fn fold(
     archive: &Archive,
@@ -60,7 +64,8 @@ pub(in crate::backup) fn fold(
     let chosen = choose(listed, choices)?;
     let users_and_roles = users_and_roles_at(archive, &point)?;
     let wanted: Wanted = chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, &it.definition))).collect();
-    let partitions = read_archive(archive, &point, &wanted, own, jobs)?;
+    let partitions =
+        with_a_sound_base(archive, &point, |it| read_archive(archive, it, point.time, &wanted, own, jobs))?;
 
     create_directory(&out.join(DATA), 0o700)?;
     let (places, progress) = (Vec::from_iter(0..partitions.len()), Progress::new(0, None));
@@ -102,16 +107,38 @@ fn choose(mut collections: Vec<Listed>, choices: &[String]) -> Result<Vec<Listed
     Ok(collections)
 }
 
+/// Gives `read` the segments from that of a base on, and those from each earlier one in turn while that base is unreadable.
+fn with_a_sound_base<T>(archive: &Archive, point: &RestorePoint, read: impl Fn(&[Segment]) -> Result<T>) -> Result<T> {
+    let mut segments = point.segments.clone();
+    loop {
+        let error = match read(&segments) {
+            Err(error) if error.is::<UnreadableBase>() => error,
+            outcome => return outcome,
+        };
+        let Ok(Some(earlier)) = since_earlier_base(archive, &segments[0]) else { return Err(error) };
+        eprintln!("warning: {error:#}. Trying the base before it");
+        segments.splice(..0, earlier);
+    }
+}
+
+/// The segments before this one, from that of the last base among them. Nothing if a gap is nearer.
+fn since_earlier_base(archive: &Archive, later: &Segment) -> Result<Option<Vec<Segment>>> {
+    let base = archive.base_numbers()?.into_iter().rfind(|it| (later.unbroken_from..later.number).contains(it));
+    base.map(|base| (base..later.number).map(|number| archive.segment(number)).collect()).transpose()
+}
+
 fn read_archive(
     archive: &Archive,
-    point: &RestorePoint,
+    segments: &[Segment],
+    time: Timestamp,
     wanted: &Wanted,
     own: Share,
     jobs: u16,
 ) -> Result<Vec<Partition>> {
-    let mut documents = archive.base(point.segments[0].number)?;
+    let base = segments[0].number;
+    let mut documents = archive.base(base).context(UnreadableBase(base))?;
     documents.retain(|(id, chunk)| wanted.contains_key(id) && own.has_any_of(hashes_in(chunk)));
-    let events = point.segments[1..].iter().flat_map(|segment| &segment.events);
+    let events = segments[1..].iter().flat_map(|segment| &segment.events);
     let events = Vec::from_iter(events.filter(|chunk| own.has_any_of(hashes_in(chunk))));
     let bytes = documents.iter().map(|(_, chunk)| chunk).chain(events.iter().copied()).map(|chunk| chunk.bytes).sum();
     let (partitions, progress) = (Partitions::new(bytes, PARTITION_BYTES_MAX)?, Progress::new(bytes, None));
@@ -120,7 +147,7 @@ fn read_archive(
         if own.has_any_of(hash..=hash) { partitions.add(hash, label, record) } else { Ok(()) }
     };
     let add_documents = |_: &mut (), (id, chunk): &(u64, Chunk), _: &Failure| {
-        chunk.fetch(archive)?.each(|document| {
+        chunk.fetch(archive).context(UnreadableBase(base))?.each(|document| {
             progress.add_all(&[document]);
             add(document, Label { kind: DOCUMENT, number: *id }, document)
         })
@@ -130,7 +157,7 @@ fn read_archive(
         each_in_order(archive, &events, jobs, |event| {
             progress.add_all(&[event]);
             match (collection_of(event), event.get_document("documentKey")) {
-                (Some(id), Ok(key)) if wanted.contains_key(&id) && time_of(event)? <= point.time => {
+                (Some(id), Ok(key)) if wanted.contains_key(&id) && time_of(event)? <= time => {
                     add(key, Label { kind: EVENT, number: id }, event)
                 }
                 _ => Ok(()),
