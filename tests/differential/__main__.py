@@ -56,15 +56,17 @@ def generate(count, family=None):
 
 def smaller(case):
     """The case with some documents, a field or a statement left out."""
+    series = case.get("options", {}).get("timeseries", {})
     for name, documents in case["collections"].items():
         size, having = len(documents), lambda kept: {**case, "collections": {**case["collections"], name: kept}}
         for width in sorted({size, size // 2, size // 4, 1} - {0}, reverse=True):
             yield from (having(documents[:start] + documents[start + width :]) for start in range(0, size, width))
         for place, document in enumerate(documents):
-            for field in document.keys() - {"_id"}:
+            for field in document.keys() - {"_id", series.get("timeField")}:
                 rest = {other: value for other, value in document.items() if other != field}
                 yield having([*documents[:place], rest, *documents[place + 1 :]])
-    for list_name in case["command"].keys() & {"pipeline", "updates", "deletes"}:
+    # Without its stages, a pipeline would show that MongoDB gives a measurement's fields in another order.
+    for list_name in () if series else case["command"].keys() & {"pipeline", "updates", "deletes"}:
         parts = case["command"][list_name]
         for place in (place for place, part in enumerate(parts) if len(parts) > 1 and "$sort" not in part):
             yield {**case, "command": {**case["command"], list_name: parts[:place] + parts[place + 1 :]}}
