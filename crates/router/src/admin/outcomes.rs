@@ -167,8 +167,9 @@ impl Operation {
     ) -> Result<Option<Bytes>> {
         self.read_only = false;
         perform!(self, async {
-            let worker = &self.worker;
-            let (listed, next) = match Place::from_resume(resume)? {
+            let (worker, place) = (&self.worker, Place::from_resume(resume)?);
+            let were_restored = matches!(place, Place::Inherited(_));
+            let (listed, next) = match place {
                 Place::Group(group, resume) => {
                     let (listed, next) = self.list_in_group(group, resume, None).await?;
                     (listed, next.or(Some(Place::Inherited(String::new()))))
@@ -184,9 +185,11 @@ impl Operation {
                     (page, last.map(Place::Inherited))
                 }
             };
-            // This router may not have heard of the loss yet.
+            // This router may not have heard of the loss yet, nor of the numbers that the restore has just made old.
             worker.load_groups().await?;
-            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup, erasure));
+            worker.refresh_loss_watermarks().await?;
+            let marks =
+                stream::iter(&listed).map(|listing| worker.mark_erased(listing, were_restored, backup, erasure));
             marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
             if next.is_none() {
                 Admin::of(worker).announce_erasure().await?;

@@ -66,7 +66,14 @@ impl Replays {
         self.count_of_restores(group, batches).await.map(drop)
     }
 
-    pub(crate) async fn mark_erased(&self, listing: &Document, backup: &str, erasure: Erasure) -> Result<(), Cause> {
+    /// A listing that `was_restored` has no date, and a loss keeps no record of its numbers, so any of them may precede one.
+    pub(crate) async fn mark_erased(
+        &self,
+        listing: &Document,
+        was_restored: bool,
+        backup: &str,
+        erasure: Erasure,
+    ) -> Result<(), Cause> {
         let blocks = blocks_in(listing)?;
         let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
         let (spared, time) = match erasure {
@@ -76,7 +83,11 @@ impl Replays {
         };
         let mut erased = Vec::new();
         for block in blocks.iter().map(|block| without(block, &spared)) {
-            erased.push(if erasure == Erasure::All { block } else { self.transactions_before_loss(block).await? });
+            erased.push(match erasure {
+                Erasure::All => block,
+                _ if was_restored => transactions_in(&block),
+                _ => self.transactions_before_loss(block).await?,
+            });
         }
         self.store_mark(&erased, &erasure.describe(backup), time.0.cast_signed()).await
     }
@@ -147,8 +158,7 @@ impl Replays {
     /// A session's numbers run in order, so all beneath one that may precede the loss do too.
     async fn transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
         let names = self.names_in_ledgers(block.session);
-        let writes = Outcomes { bits: block.written.clone(), ..block.clone() };
-        let mut bits = without(&block, &[writes]).bits.to_vec();
+        let mut bits = transactions_in(&block).bits.to_vec();
         'search: for place in (0..8 * bits.len()).rev() {
             let (number, bit) = (block.first.saturating_add(place as u64), 1 << (place % 8));
             if bits[place / 8] & bit == 0 {
@@ -191,6 +201,10 @@ impl Replays {
             }
         }
     }
+}
+
+fn transactions_in(block: &Outcomes) -> Outcomes {
+    without(block, &[Outcomes { bits: block.written.clone(), ..block.clone() }])
 }
 
 /// The numbers of `block` that none of `others` has.

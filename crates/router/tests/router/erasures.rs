@@ -9,7 +9,7 @@ use waybill_router::{Erasure, Inquiry, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
-use crate::losses::outcomes_of;
+use crate::losses::{accept_loss_of, outcomes_of};
 
 /// As the tool does it, through router 1.
 fn restore(cluster: &mut Cluster, name: &'static str, outcomes: &[Document]) {
@@ -114,4 +114,32 @@ fn a_restore_spares_only_what_its_own_backup_has() {
     cluster.pass(2000);
     cluster.lose(|to, _| if to == GroupId::CATALOG { Lose::Request } else { Lose::Nothing });
     assert_eq!(confirm(&mut cluster, 2, later), committed, "a later commit needs no catalog");
+}
+
+#[test]
+fn a_repair_marks_the_restored_commits_that_it_does_not_put_back() {
+    for (backup, is_in_part, is_whole) in [("monday", true, false), ("sunday", false, false), ("monday", false, true)] {
+        let mut cluster = Cluster::new(1);
+        cluster.write_in(0, id(1), vec![insert(rawdoc! {})]).unwrap();
+        cluster.commit(0, id(1), None).unwrap();
+        let outcomes = outcomes_of(&mut cluster);
+        restore(&mut cluster, "monday", &outcomes);
+        (0..3).for_each(|router| cluster.restart_router(router));
+        cluster.form_again(G0);
+        accept_loss_of(&mut cluster, G0);
+        cluster.pass(5000);
+        let repair = async move |it: Client| {
+            let held = outcomes.into_iter().filter(|it| backup == "monday" && trusted(it).get_array("blocks").is_ok());
+            it.begin().await?.restore_lost_outcomes(held.collect()).await?;
+            let (time, mut next) = (it.worker.cluster_time(), Some(None));
+            let erasure = if is_in_part { Erasure::AllBeforeLoss(time) } else { Erasure::BeforeLoss(time) };
+            while let Some(resume) = next {
+                next = it.begin().await?.mark_erased_outcomes(backup, erasure, resume).await?.map(Some);
+            }
+            waybill_router::Result::<()>::Ok(())
+        };
+        cluster.run(1, repair).unwrap();
+        let expected = if is_whole { Ok(Status::Committed) } else { Err(Code::OutcomeUnknown) };
+        assert_eq!(confirm(&mut cluster, 2, id(1)), expected, "from {backup}, in part: {is_in_part}");
+    }
 }
