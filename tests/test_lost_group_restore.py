@@ -221,6 +221,28 @@ def test_a_repair_in_a_restored_cluster_does_too(own, tmp_path):
             assert status_or_unknown(client, identity) == expected
 
 
+@pytest.mark.parametrize("is_renamed", [True, False])
+def test_a_repair_tells_a_renamed_copy_from_a_new_collection(own, tmp_path, is_renamed):
+    cluster, client = own
+    shipments, invoices = collections = [laid_out(client, name, "_id", ["g0", "g1"]) for name in ("shipments", "invoices")]
+    identity = commit_alone(client, lambda it: [collection.insert_one({"_id": 11}, session=it) for collection in collections])
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    waybill("restore", "--uri", cluster.uri, "--from", tmp_path, "--drop")
+    for collection in collections:
+        client.admin.command("moveChunk", collection.full_name, find={"_id": 11}, to="g1")
+    if is_renamed:
+        invoices.rename("bills")
+    laid_out(client, "returns", "_id", ["g0", "g1"])
+    with losing(cluster, client, "g1"):
+        repair(cluster, tmp_path, "--collection", f"{shipments.database.name}.*")
+        if is_renamed:
+            assert status_or_unknown(client, identity) == "unknown"
+            invoices.database.bills.rename("invoices")
+            repair(cluster, tmp_path, "--collection", invoices.full_name)
+        assert invoices.find_one({"_id": 11})
+        assert status_or_unknown(client, identity) == "committed"
+
+
 def commit_alone(client, work):
     """In a session that is not used again, so that its router remembers it."""
     with client.start_session() as session:

@@ -39,6 +39,7 @@ pub struct Loss {
     pub namespace: String,
     pub shard_key: Option<Document>,
     /// Its `_id`, the `time` of the loss, `LostRanges` as `before` or `after` or both, and any restore's `progress`.
+    /// `neverRestored` says that the collection was made after the last restore.
     pub record: Document,
     /// Deletions have been kept since then. Absent if format 30 accepted the loss.
     pub kept_from: Option<Timestamp>,
@@ -185,6 +186,7 @@ impl Ddl {
         loss: u32,
         fields: impl Fn(RawDocumentBuf) -> RawDocumentBuf,
     ) -> Result<(), Cause> {
+        let last_restored = self.last_restored_collection().await?;
         let record = async |document: Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             let Some(ranges) = LostRanges::of(&entry.layout, group.id)? else { return Ok(()) };
@@ -198,7 +200,12 @@ impl Ddl {
             let time = bson::Timestamp { time: now.seconds(), increment: now.increment() };
             let change = rawdoc! {
                 "$set": fields(ranges.to_document()),
-                "$setOnInsert": { "loss": i64::from(loss), "collection": i64::from(entry.id.0), "time": time },
+                "$setOnInsert": {
+                    "loss": i64::from(loss),
+                    "collection": i64::from(entry.id.0),
+                    "time": time,
+                    "neverRestored": entry.id > last_restored,
+                },
             };
             self.upsert_in_catalog(Counters, rawdoc! { "_id": id }, change).await
         };

@@ -29,6 +29,8 @@ pub(super) struct Loss {
     pub(super) database: String,
     pub(super) name: String,
     pub(super) identity: String,
+    /// A restore may have made the collection, and so given it a new identity.
+    pub(super) may_be_restored: bool,
     /// The collection's, now. Empty if it is not sharded.
     pub(super) shard_key: Document,
     /// As it was when the command began.
@@ -50,6 +52,7 @@ impl Loss {
             database: database.to_owned(),
             name: name.to_owned(),
             identity: record.get_str("identity")?.to_owned(),
+            may_be_restored: !record.get_bool("neverRestored").unwrap_or(false),
             shard_key: record.get_document("key").ok().map(Document::try_from).transpose()?.unwrap_or_default(),
             progress: record.get_document("progress").map(ToOwned::to_owned).unwrap_or_default(),
             id: record.get_str("_id")?.to_owned(),

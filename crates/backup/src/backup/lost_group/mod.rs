@@ -9,11 +9,12 @@
 
 mod deletions;
 mod file_progress;
+mod kinship;
 mod loss;
 mod namesakes;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -26,6 +27,8 @@ use waybill_document::{field, show};
 
 use self::deletions::Deletions;
 use self::file_progress::FileProgress;
+pub(super) use self::kinship::Inventory;
+use self::kinship::Kinship;
 use self::loss::{IN_DOUBT, Loss, REPAIRED};
 use self::namesakes::Verdict;
 use self::survey::Survey;
@@ -63,9 +66,6 @@ pub(super) struct Repair<'a> {
     pub(super) tally: Tally,
 }
 
-/// The namespace and identity of each of the backup's collections, chosen or not.
-pub(super) type Inventory = BTreeMap<String, Option<String>>;
-
 /// The documents that are not put back.
 #[derive(Default)]
 pub(super) struct Tally {
@@ -78,12 +78,13 @@ impl<'a> Repair<'a> {
     pub(super) fn run(&self, groups: &[String]) -> Result<()> {
         let client = &mut Client::new(self.deployment, 0)?;
         let (counts, losses) = self.find_losses(client, groups).context("nothing was changed")?;
-        let plan = self.plan(groups, &counts, &losses);
+        let kinship = Kinship::find(client, &self.inventory, &losses).context("nothing was changed")?;
+        let plan = self.plan(groups, &counts, &losses, &kinship);
         let mut deletions = Deletions::new(self.manifest.timestamp(), plan.iter().map(|(loss, _)| loss.collection));
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
         let outcomes = Outcomes { directory: self.directory, sums: self.sums, manifest: self.manifest };
         let is_planned = |loss: &Loss| plan.iter().any(|(it, _)| std::ptr::eq(*it, loss));
-        let leaves_some = self.of_backup(&losses).any(|it| !it.is_marked(REPAIRED) && !is_planned(it));
+        let leaves_some = kinship.of_backup(&losses).any(|it| !it.is_marked(REPAIRED) && !is_planned(it));
         let lost_at = losses.iter().map(|loss| loss.time).min().context("no loss is on record")?;
         client.begin_changes(STAGING)?;
         outcomes.bar_repeats(client)?;
@@ -101,10 +102,10 @@ impl<'a> Repair<'a> {
         })?;
         counts.check_none_since(client).context("the restore is UNFINISHED; run it again, for that group too")?;
         let (_, by_now) = self.find_losses(client, &[])?;
-        if self.of_backup(&by_now).all(|loss| self.has_made_whole(loss)) {
+        if kinship.of_backup(&by_now).all(|loss| self.has_made_whole(loss)) {
             outcomes.confirm_repaired(client).context("the restore is UNFINISHED; run it again to finish it")?;
         }
-        groups.iter().try_for_each(|group| self.release_deletions(client, group, &losses, &finished))?;
+        groups.iter().try_for_each(|group| self.release_deletions(client, group, &losses, &finished, &kinship))?;
         println!(
             "Restored {} documents to the ranges that {} lost, as of {}. {} others were there already, and are left as they are. \
              {} have been deleted since, and stay so.",
@@ -135,28 +136,23 @@ impl<'a> Repair<'a> {
         Ok((counts, losses))
     }
 
-    /// Those that may have taken some of the backup's documents. A restore gives a collection a new identity, so a name counts too,
-    /// unless the backup's collection of that name is known to live under another.
-    fn of_backup<'b>(&'b self, losses: &'b [Loss]) -> impl Iterator<Item = &'b Loss> {
-        let identities = BTreeSet::from_iter(self.inventory.values().flatten());
-        let living = BTreeSet::from_iter(losses.iter().map(|loss| &loss.identity));
-        losses.iter().filter(move |loss| {
-            let has_gone = |identity: &Option<String>| identity.as_ref().is_none_or(|it| !living.contains(it));
-            identities.contains(&loss.identity) || self.inventory.get(&loss.namespace()).is_some_and(has_gone)
-        })
-    }
-
     /// A group's latest loss may be made good again, from a better backup. An earlier one is over once it has been repaired.
-    fn plan<'b>(&self, groups: &[String], counts: &Losses, losses: &'b [Loss]) -> Vec<(&'b Loss, &'a Collection)> {
+    fn plan<'b>(
+        &self,
+        groups: &[String],
+        counts: &Losses,
+        losses: &'b [Loss],
+        kinship: &Kinship,
+    ) -> Vec<(&'b Loss, &'a Collection)> {
         let is_over = |loss: &Loss| loss.number < counts.of(&loss.group) && loss.is_marked(REPAIRED);
         let living = BTreeSet::from_iter(losses.iter().map(|loss| loss.identity.clone()));
         let wanted = losses.iter().filter(|loss| groups.contains(&loss.group) && !is_over(loss));
-        wanted.filter_map(|loss| Some((loss, self.source_of(loss, &living)?))).collect()
+        wanted.filter_map(|loss| Some((loss, self.source_of(loss, &living, kinship)?))).collect()
     }
 
     /// It follows a rename, and does not take a dropped collection for the one that now has its name. `living`
     /// are identities that the cluster is known to have still.
-    fn source_of(&self, loss: &Loss, living: &BTreeSet<String>) -> Option<&'a Collection> {
+    fn source_of(&self, loss: &Loss, living: &BTreeSet<String>, kinship: &Kinship) -> Option<&'a Collection> {
         let (collections, namespace) = (&self.manifest.collections, loss.namespace());
         let namesake = collections.iter().find(|it| it.namespace() == namespace);
         let namesake = namesake.filter(|it| it.identity.as_ref().is_none_or(|identity| !living.contains(identity)));
@@ -167,6 +163,10 @@ impl<'a> Repair<'a> {
         let cluster = |identity: &str| identity.split('.').next().map(str::to_owned);
         match (same, namesake) {
             (Some(_), _) => return same,
+            (None, None) if kinship.may_be_copy(loss) => eprintln!(
+                "warning: {namespace} is not in the backup, so its lost ranges stay empty. It may have been restored and then renamed, \
+                 so the backup's transactions become unknown. If it was, give it its old name, and run again with --collection"
+            ),
             (None, None) => eprintln!("warning: {namespace} is not in the backup, so its lost ranges stay empty"),
             (None, Some(it)) if it.identity.as_deref().and_then(cluster) == cluster(&loss.identity) => self.tally.problems.report(
                 &namespace,
@@ -189,11 +189,18 @@ impl<'a> Repair<'a> {
     }
 
     /// Unless a later run may still have something to put back.
-    fn release_deletions(&self, client: &mut Client, group: &str, losses: &[Loss], finished: &[&Loss]) -> Result<()> {
+    fn release_deletions(
+        &self,
+        client: &mut Client,
+        group: &str,
+        losses: &[Loss],
+        finished: &[&Loss],
+        kinship: &Kinship,
+    ) -> Result<()> {
         let may_be_in_backup = |loss: &Loss| {
             let is_it =
                 |it: &Collection| it.namespace() == loss.namespace() || it.identity.as_ref() == Some(&loss.identity);
-            self.goes_by_name || self.manifest.collections.iter().any(is_it)
+            self.goes_by_name || self.manifest.collections.iter().any(is_it) || kinship.may_be_copy(loss)
         };
         let is_repaired = |loss: &Loss| loss.is_marked(REPAIRED) || finished.iter().any(|it| std::ptr::eq(*it, loss));
         if losses.iter().filter(|loss| loss.group == group).all(|loss| is_repaired(loss) || !may_be_in_backup(loss)) {
