@@ -85,6 +85,8 @@ fn a_commits_status_stores_nothing_and_that_of_a_sessions_latest_asks_few_groups
     for (id, requests_max) in [(latest, 6), (older, 65), (written, 65)] {
         cluster.requests.clear();
         assert_eq!(cluster.status(1, id), Status::Committed);
+        // Each router's sweep of old sessions goes by the clock.
+        cluster.requests.retain(|(_, it)| !matches!(it, Request::Ledger(LedgerRequest::ListExpired(_))));
         assert!(cluster.requests.len() <= requests_max, "{:?}", cluster.requests);
         // Any group that had not committed it would store a refusal.
         let mut polled =
