@@ -242,6 +242,7 @@ pub enum Reply {
     Claims(Vec<crate::ClaimRow>),
     Recording(crate::Recording),
     Version(u32),
+    Groups(Vec<GroupId>),
     #[cfg(feature = "next-format")]
     Surveys(u64),
 }

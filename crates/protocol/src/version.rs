@@ -58,6 +58,8 @@ impl VersionGate {
     pub const ROUTERS_REGISTER: Self = Self(31);
     /// A group's `roster_term`, in the catalog.
     pub const MEMBERSHIP_TERMS: Self = Self(31);
+    /// A group is told of each that joins, and a row lists them.
+    pub const KNOWN_GROUPS: Self = Self(31);
     /// A row for each replacement of a member that has been made.
     pub const PAST_REPLACEMENTS: Self = Self(31);
     #[cfg(feature = "next-format")]

@@ -21,6 +21,7 @@ pub enum ClusterRequest {
     FetchOneRound(FetchOneRound),
     KeepHeldAttempts(KeepHeldAttempts),
     RaiseVersion(RaiseVersion),
+    KnownGroups(KnownGroups),
     #[cfg(feature = "next-format")]
     CountSurvey(CountSurvey),
 }
@@ -38,6 +39,7 @@ pairs! {
     FetchOneRound -> Box<OneRoundRecords> { Reply::OneRoundRecords(it) => it }
     KeepHeldAttempts -> () { Reply::Done => () }
     RaiseVersion -> u32 { Reply::Version(it) => it }
+    KnownGroups -> Vec<GroupId> { Reply::Groups(it) => it }
 }
 
 #[cfg(feature = "next-format")]
@@ -104,6 +106,11 @@ pub struct KeepHeldAttempts(pub Vec<HeldAttempts>);
 /// Raises the group's version to this, which all its members must already require. Answered by a primary that has made sure of its lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaiseVersion(pub u32);
+
+/// These groups are in the cluster. Answered with all that the group has been told of, or that own part of a collection that it holds.
+/// Behind `VersionGate::KNOWN_GROUPS`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownGroups(pub Vec<GroupId>);
 
 /// Behind `VersionGate::SURVEY_COUNTS`.
 #[cfg(feature = "next-format")]

@@ -111,6 +111,7 @@ impl Operation {
                     for marker in self.worker.unknown_markers().await? {
                         self.worker.delete_from_catalog(OUTCOMES, trusted(&marker).to_owned()).await?;
                     }
+                    self.worker.give_up_forgotten_groups().await?;
                     self.worker.forget_ids_before_loss().await
                 }
             }

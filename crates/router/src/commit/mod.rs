@@ -11,6 +11,7 @@ mod claim_replicas;
 mod commit_search;
 mod ended_sessions;
 mod epochs;
+mod forgotten_groups;
 mod freshness_probe;
 mod hold;
 mod in_doubt_after_loss;
@@ -31,6 +32,7 @@ pub(crate) use self::claim::{aborted, defeat};
 use self::claim_replicas::KnownClaimPlacement;
 pub(crate) use self::epochs::Epoch;
 use self::epochs::Epochs;
+use self::forgotten_groups::CompleteIn;
 use self::freshness_probe::EarlyProbes;
 pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
@@ -63,6 +65,7 @@ pub(crate) struct Shared {
     reports: Reports,
     witness: Witness,
     new_numbers: NewNumbers,
+    complete_in: CompleteIn,
     holds: Holds,
     settled: Counter,
 }

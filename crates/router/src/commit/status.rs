@@ -68,6 +68,8 @@ enum Doubt {
     Blind,
     /// A router that may have let it write without a claim has not been heard from.
     Unwitnessed,
+    /// A group that the catalog has forgotten cannot be asked.
+    Unlisted(Cause),
 }
 
 impl Coordinator {
@@ -113,7 +115,7 @@ impl Coordinator {
         Ok(!self.prove_abort(id, sought).await?)
     }
 
-    /// False if it has committed. It fails if a lost group may have committed it.
+    /// False if it has committed. It fails if a lost or forgotten group may have committed it.
     async fn prove_abort(&self, id: TransactionId, sought: Sought) -> Result<bool, Cause> {
         // The groups known already come first, so that a commit is found even while the catalog elects.
         let (mut asked, mut listed) = (Vec::new(), Vec::new());
@@ -232,6 +234,7 @@ impl Coordinator {
     async fn check_outcome_known(&self, id: TransactionId) -> Result<(), Cause> {
         match self.doubt_about(id).await? {
             None => return Ok(()),
+            Some(Doubt::Unlisted(cause)) => return Err(cause),
             Some(Doubt::Blind) => Self::of(&self.with_reserve()).set_fence_bit(id, UNKNOWN).await?,
             Some(Doubt::Recorded | Doubt::Unwitnessed) => {}
         }
@@ -243,7 +246,7 @@ impl Coordinator {
         Err(Cause::new(unknown.code, format!("{}. {remedy}", unknown.message)))
     }
 
-    /// Why a lost group may have committed an ID that no other has, by the losses that this router knows of. It stores nothing.
+    /// Why a lost or forgotten group may have committed an ID that no other has, by the losses that this router knows of. It stores nothing.
     async fn doubt_about(&self, id: TransactionId) -> Result<Option<Doubt>, Cause> {
         let doubt = if Box::pin(self.may_have_run_before_loss(id)).await?
             || self.is_blind(id.session).await? && self.has_fence_bit(id, UNKNOWN).await?
@@ -256,6 +259,8 @@ impl Coordinator {
         // Last, since a router reports before it says that it has no more to report.
         } else if Box::pin(self.was_reported_late(id)).await? {
             Doubt::Recorded
+        } else if let Some(cause) = Box::pin(self.find_forgotten_group()).await? {
+            Doubt::Unlisted(cause)
         } else {
             return Ok(None);
         };

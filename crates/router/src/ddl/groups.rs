@@ -149,6 +149,7 @@ impl Ddl {
         let elders = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
         if let Some(elder) = elders.min_by_key(|group| self.is_usurped(group.id)) {
             self.pass_on_all_sessions(elder.id, id).await?;
+            self.make_groups_known(elder.id, id).await?;
         }
         // A successor that has been listed meanwhile has been told none of this.
         let filter = rawdoc! { "_id": i64::from(id.0), "founding": entry.group_incarnation.0.cast_signed() };

@@ -116,10 +116,6 @@ impl Ddl {
         self.finalize(version.into()).await
     }
 
-    async fn version_of(&self, group: GroupId) -> Result<u32, Cause> {
-        self.call(group, request::RaiseVersion(0), None).await
-    }
-
     fn speaks_two_versions(&self) -> bool {
         OLDEST_FORMAT < self.config().newest_format
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::SystemCollection::Settings;
 use waybill_document::trusted;
-use waybill_protocol::{GroupId, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate};
+use waybill_protocol::{GroupId, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate, request};
 
 use super::Routing;
 use crate::error::Cause;
@@ -42,5 +42,9 @@ impl Routing {
         let version = OLDEST_FORMAT.max(recorded.unwrap_or(0) as u32);
         self.process().cluster_version.fetch_max(version, Relaxed);
         Ok(version)
+    }
+
+    pub(crate) async fn version_of(&self, group: GroupId) -> Result<u32, Cause> {
+        self.call(group, request::RaiseVersion(0), None).await
     }
 }

@@ -62,6 +62,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Definition(DefinitionRequest::TallyAt(_)) => Err(Failure::StaleRouting),
         Request::Ledger(LedgerRequest::HasVetoed(_)) => Ok(Reply::Vetoed(false)),
         Request::Ledger(LedgerRequest::FetchClaims(_)) => Ok(Reply::Claims(Vec::new())),
+        Request::Cluster(ClusterRequest::KnownGroups(_)) => Ok(Reply::Groups(Vec::new())),
         Request::Cluster(ClusterRequest::WriteOff(_)) => Ok(Reply::ParticipantLists(Vec::new())),
         Request::Cluster(ClusterRequest::FetchOneRound(_)) => Ok(Reply::OneRoundRecords(Box::default())),
         Request::Commit(CommitRequest::Decide(_))

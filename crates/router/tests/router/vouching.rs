@@ -7,6 +7,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
+use crate::losses::status_or_code;
 
 const CATALOG: GroupId = GroupId::CATALOG;
 
@@ -392,4 +393,40 @@ fn a_router_lists_again_a_group_that_the_catalog_forgot() {
     cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
     cluster.commit(0, id(1), None).unwrap();
     assert_eq!(cluster.status(1, id(1)), Status::Committed);
+}
+
+#[test]
+fn nothing_is_called_aborted_while_a_group_that_every_router_forgot_is_missing() {
+    for is_given_up in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            cluster.add_group(3);
+            move_site(cluster, 2, "g3");
+            cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+            cluster.commit(0, id(1), None).unwrap();
+        });
+        (0..3).for_each(|router| cluster.restart_router(router));
+        assert_eq!(status_or_code(&mut cluster, 1, id(1)), Err(Code::OutcomeUnknown));
+        if is_given_up {
+            cluster.run(0, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+        } else {
+            cluster.run(0, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await).unwrap();
+            assert_eq!(cluster.status(1, id(1)), Status::Committed);
+        }
+        assert_eq!(cluster.status(1, id(2)), Status::Aborted);
+    }
+}
+
+#[test]
+fn a_forgotten_group_is_missed_though_no_range_names_it() {
+    for (is_added, expected) in [(true, Err(Code::OutcomeUnknown)), (false, Ok(Status::Aborted))] {
+        let mut cluster = Cluster::with_stock();
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            if is_added {
+                cluster.add_group(3);
+            }
+        });
+        (0..3).for_each(|router| cluster.restart_router(router));
+        assert_eq!(status_or_code(&mut cluster, 1, id(1)), expected);
+    }
 }

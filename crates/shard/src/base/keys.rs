@@ -25,6 +25,7 @@
 //!            f, 1                                     when the latest epoch began
 //!            g                                        the cluster that has enrolled the group
 //!            g, 0                                     its count of restores; see `restores`
+//!            g, k                                     the groups that it has been told of; see `known_groups`
 //!            g, z                                     how many key zones it has ever been in
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
@@ -80,6 +81,7 @@ pub(crate) const LOSSES: &[u8] = b"f";
 pub(crate) const EPOCH: &[u8] = b"f\x01";
 pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const RESTORES: &[u8] = b"g\0";
+pub(crate) const KNOWN_GROUPS: &[u8] = b"gk";
 pub(crate) const KEY_ZONES: &[u8] = b"gz";
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const CLAIM_REPLICAS: &[u8] = b"v";

@@ -24,6 +24,7 @@ mod growth;
 mod holders;
 pub(crate) mod increment;
 pub(crate) mod kept_pages;
+pub(crate) mod known_groups;
 pub(crate) mod lingering;
 mod location_hints;
 pub(crate) mod observer;

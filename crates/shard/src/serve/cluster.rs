@@ -4,7 +4,7 @@ use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, r
 use waybill_storage::Store;
 
 use crate::base::halt::Result;
-use crate::data::{Data, restores, version};
+use crate::data::{Data, known_groups, restores, version};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::log::Log;
@@ -31,6 +31,9 @@ pub(super) fn serve_cluster(
             }
             let count = restores::raise(store, log, *at_least)?;
             (Reply::Restores(count), Safety::Fresh)
+        }
+        ClusterRequest::KnownGroups(request::KnownGroups(groups)) => {
+            (Reply::Groups(known_groups::add(data, store, log, groups)?), Safety::Fresh)
         }
         ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
             let version = version::raise(store, log, env.config().required_format, *at_least)?;

@@ -197,8 +197,8 @@ fn checked_name(backup: &str) -> Result<&str, Error> {
     }
 }
 
-/// `{forgetUnknownOutcomes: 1}` lets statuses be `aborted` again after the restore of a backup of format 1, or the loss of most groups. Send it
-/// once nobody will ask about earlier transactions. `backupTime` limits it to one backup.
+/// `{forgetUnknownOutcomes: 1}` lets statuses be `aborted` again after the restore of a backup of format 1, the loss of most groups, or a
+/// vouching. Send it once nobody will ask about earlier transactions. `backupTime` limits it to one backup.
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let backup = call.arguments.optional("backupTime")?;
     call.finish_arguments()?;
