@@ -58,7 +58,8 @@ impl Operation {
                 },
                 Place::Inherited(after) => {
                     let filter = rawdoc! { "_id": { "$gt": after } };
-                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                    // A later restore adds commits, and takes marks back, for documents that the snapshot lacks.
+                    let page = worker.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;
                     match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
                         Some(last) => {
                             (Admin::of(worker).allowing_for_losses(page, time).await?, Some(Place::Inherited(last)))

@@ -120,11 +120,7 @@ impl Ddl {
         }
         let unrepaired =
             rawdoc! { "_id": { "$gt": PREFIX, "$lt": "lost/" }, "progress.repaired": { "$exists": false } };
-        let records = match at {
-            Some(time) => self.read_catalog_at(Counters, unrepaired, time).await?,
-            None => self.read_catalog_page(Counters, unrepaired, 1).await?,
-        };
-        Ok(!records.is_empty())
+        Ok(!self.read_catalog_page_at(at, Counters, unrepaired, 1).await?.is_empty())
     }
 
     /// For a lost group's entry, before its successor is listed.

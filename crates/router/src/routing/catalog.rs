@@ -136,13 +136,24 @@ impl Routing {
         filter: RawDocumentBuf,
         limit: u64,
     ) -> Result<Vec<Document>, Cause> {
+        self.read_catalog_page_at(None, collection, filter, limit).await
+    }
+
+    /// Without a time, it reads the present.
+    pub(crate) async fn read_catalog_page_at(
+        &self,
+        at: Option<Timestamp>,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        limit: u64,
+    ) -> Result<Vec<Document>, Cause> {
         let mut documents = Vec::new();
         let query = Query { sort: Some(rawdoc! { "_id": 1 }.into_bytes().into()), ..query(filter) };
         let keep = async |document| {
             documents.push(document);
             Ok(())
         };
-        self.scan_catalog(None, collection, query, Some(limit), keep).await?;
+        self.scan_catalog(at, collection, query, Some(limit), keep).await?;
         Ok(documents)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, TransactionId};
-use waybill_router::{Erasure, Inquiry, RemovalState, Sought, Status, WriteOp};
+use waybill_router::{Erasure, Inquiry, Mode, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -142,4 +142,24 @@ fn a_repair_marks_the_restored_commits_that_it_does_not_put_back() {
         let expected = if is_whole { Ok(Status::Committed) } else { Err(Code::OutcomeUnknown) };
         assert_eq!(confirm(&mut cluster, 2, id(1)), expected, "from {backup}, in part: {is_in_part}");
     }
+}
+
+#[test]
+fn a_backup_inherits_nothing_from_a_restore_after_its_time() {
+    let mut cluster = Cluster::with_stock();
+    commit(&mut cluster, id(1));
+    let outcomes = outcomes_of(&mut cluster);
+    let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+    restore(&mut cluster, "monday", &outcomes);
+    let inherits = async move |client: Client| {
+        let (client, mut next, mut listed) =
+            (client.in_mode(id(9).session, Mode::Snapshot { at }), Some(None), Vec::new());
+        while let Some(resume) = next {
+            let page = client.begin().await.unwrap().list_outcomes(resume).await.unwrap();
+            listed.extend(page.documents);
+            next = page.resume.map(Some);
+        }
+        listed.iter().any(|it| trusted(it).get_str("backup").is_ok())
+    };
+    assert!(!cluster.run(1, inherits));
 }
