@@ -18,7 +18,7 @@ pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
-const UNKNOWN_FIELD: i32 = 40415;
+pub(crate) const UNKNOWN_FIELD: i32 = 40415;
 pub(crate) const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -12,6 +12,7 @@ use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, code_of};
+use crate::definition::UNKNOWN_FIELD;
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
@@ -36,6 +37,8 @@ enum Sent {
     Certain,
     /// Those that are certain, but only so that they are not marked.
     Spared,
+    /// The same for a router of format 30, which spares only what is certain. `Spared` replaces them.
+    SparedAsCertain,
     /// All but the marks of erasure. Those that are certain are only spared.
     Unmarked,
     OnlyMarks,
@@ -63,9 +66,20 @@ impl Outcomes<'_> {
     }
 
     /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not whole in the backup.
-    pub(super) fn mark_erased(self, client: &mut Client) -> Result<()> {
+    pub(super) fn mark_erased(self, client: &mut Client, is_partial: bool) -> Result<()> {
         self.send(client, Sent::OnlyMarks)?;
-        page_through(client, &rawdoc! {"markErasedOutcomes": self.name()})
+        let mark = |client: &mut Client| page_through(client, &rawdoc! {"markErasedOutcomes": self.name()});
+        if !is_partial || !self.are_of_this_cluster(client)? {
+            return mark(client);
+        }
+        // A router that would not heed `spared` refuses this field.
+        match page_through(client, &rawdoc! {"markErasedOutcomes": self.name(), "inPart": false}) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => {
+                let marked = self.send(client, Sent::SparedAsCertain).and_then(|()| mark(client));
+                marked.and(self.send(client, Sent::Spared))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Once all of the backup is in place, its commits are whole again, whatever restores since its time had made of them.
@@ -126,7 +140,7 @@ impl Outcomes<'_> {
                 Sent::All => true,
                 Sent::AllInDoubt | Sent::Unmarked => !outcome.contains_key(ERASED_BY),
                 Sent::OnlyMarks => outcome.contains_key(ERASED_BY),
-                Sent::Certain | Sent::Spared => is_certain,
+                Sent::Certain | Sent::Spared | Sent::SparedAsCertain => is_certain,
             };
             // The cluster that had the loss knows which outcomes that has put in doubt.
             if !is_wanted || are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) {
@@ -137,10 +151,10 @@ impl Outcomes<'_> {
             if outcome.remove("spared").is_some() {
                 outcome.insert("_id", outcome.get_str("_id")?.replace(".partial", ".possible"));
             }
-            if matches!(sent, Sent::AllInDoubt | Sent::Spared | Sent::Unmarked) && is_certain {
+            if !matches!(sent, Sent::All | Sent::Certain | Sent::OnlyMarks) && is_certain {
                 // Under an `_id` of its own, lest it replace what a whole restore has made certain.
                 outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
-                outcome.insert("certain", false);
+                outcome.insert("certain", sent == Sent::SparedAsCertain);
                 outcome.insert("spared", sent != Sent::AllInDoubt);
             }
             Ok(Some(RawDocumentBuf::try_from(&outcome)?))

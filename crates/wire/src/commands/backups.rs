@@ -159,9 +159,9 @@ pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operat
 /// It goes on from `resume`. With `lostAt`, it marks only the transactions that may precede the loss of a group, and with `inPart` too,
 /// the backup's among them.
 pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let backup = checked_name(call.subject()?)?;
+    let (backup, is_in_part) = (checked_name(call.subject()?)?, call.arguments.flag("inPart")?);
     let erasure = match call.arguments.optional("lostAt")? {
-        Some(time) if call.arguments.flag("inPart")? => Erasure::AllBeforeLoss(time),
+        Some(time) if is_in_part => Erasure::AllBeforeLoss(time),
         Some(time) => Erasure::BeforeLoss(time),
         None => Erasure::All,
     };

@@ -103,7 +103,9 @@ impl<'a> Publishing<'a> {
         // An application has made it between the listing and the closing.
         let is_new = |it: &&Definition| !it.is_placeholder() && before.get(it).is_none_or(|was| was.uuid != it.uuid);
         if replaces && (has_arrears || displaced.iter().any(is_unmarked) || closed.iter().any(is_new)) {
-            outcomes.mark_erased(self.client).context("cannot mark the transactions that the restore erases")?;
+            outcomes
+                .mark_erased(self.client, !self.plan.args.collection.is_empty())
+                .context("cannot mark the transactions that the restore erases")?;
         }
         for part in self.plan.parts(&run).take(self.opened).filter(|_| has_arrears) {
             before.awaiting_expiry(&part.real).map_or(Ok(()), |it| it.start_expiry(self.client))?;
