@@ -88,7 +88,7 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
         each_in(archive, &segment.events, |event| add_event(&rest, event, point.time))?;
     }
     let mut partitions = certain.finish()?.into_iter().chain(rest.finish()?);
-    partitions.try_for_each(|it| it.each_piece(&mut |piece| write_piece(piece, file)))
+    partitions.try_for_each(|it| it.each_piece(&mut |piece| write_piece(piece, point.time, file)))
 }
 
 fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp) -> Result<()> {
@@ -102,7 +102,7 @@ fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp
     records.add(hash_of(prefix.as_bytes()), Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() }, lsid)
 }
 
-fn write_piece(piece: &Partition, file: &mut FileWriter) -> Result<()> {
+fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Result<()> {
     let (mut listing, [mut restored, mut written_later, mut committed_later]) =
         (BTreeMap::new(), <[Ids; 3]>::default());
     piece.each_record(|Label { kind, number }, record| {
@@ -112,6 +112,7 @@ fn write_piece(piece: &Partition, file: &mut FileWriter) -> Result<()> {
             (COMMITTED_LATER, _) => _ = committed_later.insert((session_in(record, "id")?, number)),
             (LISTED, true) => _ = listing.remove(record.get_str("_id")?),
             (_, true) => {}
+            (LISTED_LATER, false) if marks_harm_after(record, time) => {}
             (_, false) => {
                 // Another backup was restored into the cluster, and perhaps only after this time.
                 let is_too_sure = kind == LISTED_LATER && record.get_bool("certain").unwrap_or(false);
@@ -157,6 +158,12 @@ fn write_piece(piece: &Partition, file: &mut FileWriter) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A restore marks what it erases before it does so. A mark that came with a backup has another history's time, and format 30's has none.
+fn marks_harm_after(outcome: &RawDocument, time: Timestamp) -> bool {
+    let time = u64::from(time.time) << 32 | u64::from(time.increment);
+    field(outcome, "backup").is_none() && outcome.get_i64("erasedAt").is_ok_and(|at| at.cast_unsigned() > time)
 }
 
 /// A block has a bit for each of a session's numbers from `first` on. This gives the byte and the bit of each that is among `ids`.
