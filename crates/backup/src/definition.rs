@@ -375,7 +375,16 @@ impl Definition {
     pub(crate) fn drop_if_view(&self, client: &mut Client) -> Result<()> {
         let filter = rawdoc! {"name": self.name.as_str(), "type": "view"};
         let views = client.all(&self.database, &rawdoc! {"listCollections": 1, "nameOnly": true, "filter": filter})?;
-        if views.is_empty() { Ok(()) } else { self.drop(client) }
+        if views.is_empty() {
+            return Ok(());
+        } else if !client.is_waybill()? {
+            return self.drop(client);
+        }
+        // An application may have made it a collection since.
+        match change(client, &self.database, doc! {"drop": &self.name, "onlyIfView": true}) {
+            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.drop(client),
+            outcome => outcome,
+        }
     }
 
     /// As `drop`, but even without a permit, a late copy spares a later collection of the name. That takes MongoDB 6.

@@ -99,6 +99,11 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| worker.drop_if(namespace, is_meant).await.map(drop)).await
     }
 
+    /// It spares a collection of that name.
+    pub async fn drop_view(&mut self, namespace: &str) -> Result<()> {
+        self.change(namespace, async |worker, namespace| worker.drop_view(namespace).await).await
+    }
+
     /// What was dropped, if anything.
     pub async fn drop_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await

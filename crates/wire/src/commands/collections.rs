@@ -255,12 +255,14 @@ fn take_all(arguments: &mut Arguments, names: &[&str]) -> Result<Document, Error
 pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let is_for_placeholder = call.arguments.flag("ifPlaceholder")?;
-    let only_if_closed = call.arguments.flag("onlyIfClosed")?;
+    let (only_if_closed, only_if_view) = (call.arguments.flag("onlyIfClosed")?, call.arguments.flag("onlyIfView")?);
     call.finish_arguments()?;
     if is_for_placeholder {
         operation.drop_placeholder(&namespace).await?;
     } else if only_if_closed {
         operation.drop_closed(&namespace).await?;
+    } else if only_if_view {
+        operation.drop_view(&namespace).await?;
     } else if let Some(dropped) = operation.drop_collection(&namespace).await? {
         call.reply.count("nIndexesWas", dropped.indexes.len() as u64).string("ns", &namespace);
     }
