@@ -279,12 +279,16 @@ impl Links {
 
     /// One write for each link that has something to say.
     pub(crate) fn flush(&mut self) {
+        self.flush_helpings(PIECES_PER_TURN);
+    }
+
+    fn flush_helpings(&mut self, helpings_max: usize) {
         let mut unfinished = Vec::new();
         while let Some(id) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.is_dirty = false;
             let had_room = link.unsent_bytes() < ROOM_BYTES;
-            let flushed = link.queue.flush(&mut link.stream, PIECES_PER_TURN);
+            let flushed = link.queue.flush(&mut link.stream, helpings_max);
             let is_unfinished = matches!(flushed, Ok(true));
             if is_unfinished {
                 enlist(id, &mut link.is_dirty, &mut unfinished);
@@ -306,13 +310,14 @@ impl Links {
     }
 
     /// As `flush`, for when nobody is taking the events that say there is room. Returns whether all has been sent.
+    /// It does little for large messages: on a crowded machine, a thread that copied them would wait long for its next chance to speak.
     pub(crate) fn flush_blindly(&mut self) -> bool {
         let is_behind = |link: &Link| matches!(link.stage, Stage::Up(_)) && link.stream.unsent_bytes() > 0;
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| is_behind(link)) {
             link.stream.assume_room();
             enlist(id, &mut link.is_dirty, &mut self.dirty);
         }
-        self.flush();
+        self.flush_helpings(1);
         self.links.values().all(|link| link.failure.is_some() || !is_behind(link))
     }
 

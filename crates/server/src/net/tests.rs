@@ -225,3 +225,15 @@ fn a_large_field_is_sent_from_where_it_lies() {
     run_until(&mut router, &mut node, |_, node| node.heard.len() == 3);
     assert!(node.heard[1..].iter().all(|heard| *heard == entry) && entry.is_unique());
 }
+
+#[test]
+fn a_blind_flush_copies_little_of_a_large_message() {
+    let (mut router, mut node) = linked();
+    let large = "x".repeat(20 << 20);
+    router.offer(&large);
+    router.links.flush_blindly();
+    let (.., unsent) = router.links.backlogs().next().unwrap();
+    assert!(unsent >= large.len() - super::frame::PIECE_BYTES, "{unsent}");
+    run_until(&mut router, &mut node, |_, node| node.heard.len() == 2);
+    assert!(node.heard[1] == large);
+}
