@@ -128,8 +128,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// Optional, just before `handle_log_done`. Without it a job is timed from the start of the turn that issued it to the
-    /// start of the one that hears of its end, so long turns look like a slow disk.
+    /// Optional, while a job is out and just before `handle_log_done`. Without it a job is timed from the start of the turn
+    /// that issued it to the start of the one that hears of its end, so long turns look like a slow or hung disk.
     pub fn note_log_time(&mut self, now: Instant, took: Duration) {
         self.syncer.job.iter_mut().for_each(|(_, since)| *since = Instant(now.0.saturating_sub(took)));
     }

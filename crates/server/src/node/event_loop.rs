@@ -91,7 +91,7 @@ impl EventLoop {
             let (instant, now) = self.clocks.read();
             super::watchdog::note_turn();
             self.note(instant, &events);
-            self.read_mail(now);
+            self.read_mail(instant, now);
             self.read_links(instant, &mut scratch, &mut arrivals);
             // Or, after a pause, a ping that has just been read would make its router's clock seem ahead.
             let (instant, now) = self.clocks.read();
@@ -171,11 +171,13 @@ impl EventLoop {
         }
     }
 
-    fn read_mail(&mut self, now: Now) {
+    fn read_mail(&mut self, instant: Instant, now: Now) {
         if let Some(Ended { result, took_at_least }) = self.log.poll() {
             self.vitals.log_write_seconds.observe(took_at_least.as_secs_f64());
             self.core.note_log_time(now, took_at_least);
             self.core.handle_log_done(now, result);
+        } else if let Some(began) = self.log.began() {
+            self.core.note_log_time(now, instant - began);
         }
         for mail in self.inbox.try_iter() {
             match mail {

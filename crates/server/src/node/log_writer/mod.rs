@@ -82,6 +82,11 @@ impl LogWriter {
         self.running = Some(Running { job, began, last_seen: began, ended_in_turn: false });
     }
 
+    /// Of the job that is out.
+    pub(super) fn began(&self) -> Option<Instant> {
+        self.running.as_ref().map(|running| running.began)
+    }
+
     pub(super) fn note_end_of_turn(&mut self) {
         if let Some((running, ring)) = self.running.as_mut().zip(self.ring.as_mut()) {
             running.ended_in_turn = ring.has_result();
