@@ -16,7 +16,8 @@
 
 | Condition | So that |
 |---|---|
-| The thread or its workers have had a processor in the last 0.3 s | One that is paused, deadlocked or waiting for a disk is replaced as before |
+| The thread or its workers have had a processor in the last 0.3 s, or have waited for one while a backup is crowded too | One that is paused, deadlocked or waiting for a disk is replaced as before |
+| They are not starved beside uncrowded backups | A primary whose machine alone is crowded is replaced in about three seconds |
 | No job is computing outside the work budget: for 0.4 s in a request, or at a pace that would fill an election timeout | An endless loop with a processor to itself is replaced as before |
 | The turn has lasted under 7 s less two election timeouts | Whatever else happens, the ten seconds hold |
 

@@ -1,13 +1,12 @@
 """On two cores with ten busy neighbours, a transaction within every limit deposes its primary, and often fails with `TransientTransactionError`. No fault is needed.
 
-The whole cluster shares those cores, so no backup is better off. Each neighbour waits about four times as long as it runs, far from the twenty times that count as starvation.
+The whole cluster shares those cores, so no backup is better off.
 The transaction is that of large_transaction_deposes_its_primary, in a group of three.
 
 Promise broken: P38, that large requests depose no primary (docs/guarantees.md); a variation of that fixed bug.
-It has grown worse since 9fbb3a5f, probably by e685683a: the term rose by 4 to 9 in four runs of four, against one run of three there, which had no such error. 0.3.0 was not tried.
 
-Cause: not traced. In some runs backups log "the primary is silent, and routers are waiting for it". A guess is `QUEUED_PER_RUNNING_MAX` (server/src/node/pulse.rs): where the kernel shares
-processors out by process (autogroups, cgroups), the node's thread also queues behind its own log and store threads, whose running is not counted.
+Cause: where the kernel shares processors out by session, a node's thread gets a fiftieth of one. The watchdog took a thread that had gained under 10 ms in 0.3 s
+for stopped, and did not repeat its heartbeats (server/src/node/pulse.rs).
 
 With CONTROL=1 the scans are of 1 MB.
 """

@@ -381,6 +381,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.stands_by(sent)
     }
 
+    pub fn has_uncrowded_backups(&self) -> bool {
+        self.replica.has_uncrowded_backups()
+    }
+
     pub fn store(&self) -> &S {
         self.replica.store()
     }

@@ -11,6 +11,7 @@ use waybill_protocol::{Instant, Lead, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::consensus::raft_message;
+use crate::processor::UNCROWDED_WAIT_MAX;
 use crate::replication::Backup;
 use crate::resize::Size;
 use crate::{ProcessorUse, Replica};
@@ -171,6 +172,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Report it about once a second.
     pub fn set_processor_use(&mut self, latest: ProcessorUse) {
         self.processor.set(latest);
+    }
+
+    /// Whether it leads, and the backups that answer all have a processor as soon as they want one.
+    pub fn has_uncrowded_backups(&self) -> bool {
+        let answering = self.voting_backups().filter(|backup| backup.is_responsive());
+        answering.map(|backup| backup.health.processor_wait).max().is_some_and(|wait| wait < UNCROWDED_WAIT_MAX)
     }
 
     /// It would have no reason to hand the lead back.

@@ -31,6 +31,8 @@ const WAIT_RATIO_MAX: u32 = 16;
 /// A sync or an echo waits for a processor a few times, and some waits are several times the average. What is later than
 /// this many is the fault of the disk or the link.
 const WAITS_EXCUSED: u32 = 16;
+/// Where processors are free, a thread waits a tenth of this for one. Beside busy neighbours it waits out their slices.
+pub(crate) const UNCROWDED_WAIT_MAX: Duration = Duration::from_millis(1);
 /// One second's waits are a small sample.
 const CROWDING_REMEMBERED_FOR: Duration = Duration::from_secs(3);
 

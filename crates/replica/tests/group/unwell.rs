@@ -338,6 +338,21 @@ fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
 }
 
 #[test]
+fn backups_are_uncrowded_only_if_all_that_answer_are() {
+    let mut group = busy_group(9);
+    let [primary, first, second] = group.roles();
+    let waiting = |us| ProcessorUse { wait: Duration::from_micros(us), ..ProcessorUse::default() };
+    group.replica(first).set_processor_use(waiting(100));
+    for (wait_us, is_paused, are_uncrowded) in [(100, false, true), (3000, false, false), (3000, true, true)] {
+        group.replica(second).set_processor_use(waiting(wait_us));
+        group.members[second].paused = is_paused;
+        group.run(1000);
+        assert_eq!(group.replica(primary).has_uncrowded_backups(), are_uncrowded, "{wait_us}, {is_paused}");
+        assert!(!group.replica(first).has_uncrowded_backups(), "it does not lead");
+    }
+}
+
+#[test]
 fn having_been_busy_or_crowded_does_not_excuse_a_primary_that_is_then_stopped() {
     let mut group = busy_group(4);
     let [old, ..] = group.roles();

@@ -341,6 +341,7 @@ impl EventLoop {
             }
         }
         self.pulse.keep(|sent| self.core.stands_by(sent));
+        self.pulse.set_uncrowded_backups(self.core.has_uncrowded_backups());
         // This turn may have begun just before a heartbeat was due, and the next may be as long.
         if super::watchdog::is_busy() || self.pulse.is_heartbeat_overdue() {
             self.pulse.repeat(&mut lock(&self.links));

@@ -4,10 +4,11 @@
 //! short. So meanwhile the watchdog repeats the last heartbeats, or the last reply to one. That cannot cost a right answer,
 //! since the network may repeat any message.
 //!
-//! It does not for a thread that has stopped using a processor, nor for work that is running away. Those members are
-//! replaced as if there were no watchdog.
+//! It does not for a thread that has stopped, nor for work that is running away, nor for a primary that is starved of
+//! processors while its backups are not. Those members are replaced as if there were no watchdog.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -23,36 +24,50 @@ const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(200);
 pub(super) const UNCOUNTED_IN_REQUEST_MAX: Duration = Duration::from_millis(400);
 /// The kernel counts in hundredths of a second, so this asks for a thirtieth of a processor.
 const PROGRESS_WITHIN: Duration = Duration::from_millis(300);
+/// The same share, of each thread: several that are starved may have more between them.
+const QUEUED_PER_RUNNING_MAX: u32 = 30;
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 
-/// The last sign of life that each peer was sent, and when. Clones share them.
+/// What the node's thread leaves for the watchdog. Clones share it.
 #[derive(Clone, Default)]
-pub(super) struct Pulse(Arc<Mutex<Vec<(PeerMessage, Instant)>>>);
+pub(super) struct Pulse {
+    /// The last sign of life that each peer was sent, and when.
+    sent: Arc<Mutex<Vec<(PeerMessage, Instant)>>>,
+    has_uncrowded_backups: Arc<AtomicBool>,
+}
 
 impl Pulse {
     pub(super) fn note_sent(&self, message: &PeerMessage) {
         if message.is_sign_of_life() {
-            let mut sent = self.0.lock();
+            let mut sent = self.sent.lock();
             sent.retain(|(earlier, _)| earlier.to != message.to);
             sent.push((message.clone(), Instant::now()));
         }
     }
 
     pub(super) fn keep(&self, is_kept: impl Fn(&PeerMessage) -> bool) {
-        self.0.lock().retain(|(message, _)| is_kept(message));
+        self.sent.lock().retain(|(message, _)| is_kept(message));
+    }
+
+    pub(super) fn set_uncrowded_backups(&self, has_them: bool) {
+        self.has_uncrowded_backups.store(has_them, Relaxed);
+    }
+
+    pub(super) fn has_uncrowded_backups(&self) -> bool {
+        self.has_uncrowded_backups.load(Relaxed)
     }
 
     pub(super) fn is_leading(&self) -> bool {
-        self.0.lock().iter().any(|(message, _)| message.is_heartbeat())
+        self.sent.lock().iter().any(|(message, _)| message.is_heartbeat())
     }
 
     pub(super) fn is_heartbeat_overdue(&self) -> bool {
-        let sent = self.0.lock().iter().filter(|(message, _)| message.is_heartbeat()).map(|(_, at)| *at).max();
+        let sent = self.sent.lock().iter().filter(|(message, _)| message.is_heartbeat()).map(|(_, at)| *at).max();
         sent.is_some_and(|at| at.elapsed() >= HEARTBEAT_OVERDUE)
     }
 
     pub(super) fn repeat(&self, links: &mut Links) {
-        for (message, _) in self.0.lock().iter() {
+        for (message, _) in self.sent.lock().iter() {
             let is_meant = |party| matches!(party, Party::Node(_, member) if member == message.to);
             links.send_to_each(is_meant, &MemberMessage::ForCore(message.clone()));
         }
@@ -60,28 +75,50 @@ impl Pulse {
     }
 }
 
+/// How the node's thread has fared in all, with the workers that it may be waiting for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Scheduling {
+    /// In the kernel's hundredths of a second.
+    pub processor_time: Duration,
+    /// These two are exact, or zero if the kernel does not count them.
+    pub running: Duration,
+    pub queued: Duration,
+    /// One of them has a processor just now, or is waiting for one.
+    pub is_runnable: bool,
+}
+
 /// A turn of the node's thread that is overdue.
 pub(super) struct LongTurn {
     noticed_at: Instant,
     borne_until: Instant,
-    processor_time: Duration,
+    first: Scheduling,
+    last: Scheduling,
     progressed_at: Option<Instant>,
     spoke_at: Option<Instant>,
 }
 
 impl LongTurn {
-    /// `processor_time` is all that the thread has had, with that of the workers that it may be waiting for.
-    pub(super) fn new(now: Instant, processor_time: Duration, election_timeout: Duration) -> Self {
+    pub(super) fn new(now: Instant, first: Scheduling, election_timeout: Duration) -> Self {
         let borne_until = now + REPLACED_WITHIN.saturating_sub(2 * election_timeout);
-        Self { noticed_at: now, borne_until, processor_time, progressed_at: None, spoke_at: None }
+        Self { noticed_at: now, borne_until, first, last: first, progressed_at: None, spoke_at: None }
     }
 
-    /// Whether to repeat the pulse now.
-    pub(super) fn poll_repeat(&mut self, now: Instant, processor_time: Duration, is_running_away: bool) -> bool {
-        if std::mem::replace(&mut self.processor_time, processor_time) < processor_time {
+    /// Whether to repeat the pulse now. Waiting for a processor counts against a member only if others would not have to.
+    pub(super) fn poll_repeat(
+        &mut self,
+        now: Instant,
+        latest: Scheduling,
+        is_running_away: bool,
+        has_uncrowded_backups: bool,
+    ) -> bool {
+        let has_run = std::mem::replace(&mut self.last, latest).processor_time < latest.processor_time;
+        if has_run || latest.is_runnable && !has_uncrowded_backups {
             self.progressed_at = Some(now);
         }
-        let is_due = !is_running_away
+        let running = latest.running.saturating_sub(self.first.running);
+        let is_starved = latest.queued.saturating_sub(self.first.queued) > QUEUED_PER_RUNNING_MAX * running;
+        let should_go = is_running_away || is_starved && has_uncrowded_backups;
+        let is_due = !should_go
             && now < self.borne_until
             && self.progressed_at.is_some_and(|at| now < at + PROGRESS_WITHIN)
             && self.spoke_at.is_none_or(|at| now >= at + REPEAT_EVERY);
@@ -108,15 +145,49 @@ pub(super) fn is_running_away(computed: Duration, elapsed: Duration, election_ti
 mod tests {
     use super::*;
 
-    /// When the pulse is last repeated, given how many milliseconds a job has had in all, and has computed, by each time.
-    fn last_repeat(usage: impl Fn(u64) -> [u64; 2]) -> Option<u64> {
+    /// When the pulse is repeated, given how the threads have fared by each time, and how many milliseconds a job has computed.
+    fn repeats(has_uncrowded_backups: bool, usage: impl Fn(u64) -> (Scheduling, u64)) -> Vec<u64> {
         let (began, ms) = (Instant::now(), Duration::from_millis);
-        let mut turn = LongTurn::new(began + ms(150), ms(usage(150)[0]), ms(1000));
+        let mut turn = LongTurn::new(began + ms(150), usage(150).0, ms(1000));
         let repeats = (200..20_000).step_by(50).filter(|&at| {
-            let [had, computed] = usage(at).map(ms);
-            turn.poll_repeat(began + ms(at), had, is_running_away(computed, ms(at), ms(1000)))
+            let (latest, computed) = usage(at);
+            let is_running_away = is_running_away(ms(computed), ms(at), ms(1000));
+            turn.poll_repeat(began + ms(at), latest, is_running_away, has_uncrowded_backups)
         });
-        repeats.max()
+        repeats.collect()
+    }
+
+    /// Given how many milliseconds a job has had in all, and has computed, by each time.
+    fn last_repeat(usage: impl Fn(u64) -> [u64; 2]) -> Option<u64> {
+        let usage = |at| {
+            let ([had, computed], is_runnable) = (usage(at), usage(at)[0] < usage(at + 10)[0]);
+            let running = Duration::from_millis(had);
+            (Scheduling { processor_time: running, running, queued: Duration::ZERO, is_runnable }, computed)
+        };
+        assert_eq!(repeats(true, usage), repeats(false, usage));
+        repeats(true, usage).pop()
+    }
+
+    /// So many threads always want a processor, and each has one part in `parts`.
+    fn sharing(threads: u64, parts: u64) -> impl Fn(u64) -> (Scheduling, u64) {
+        move |at| {
+            let (had, ms) = (threads * at / parts, Duration::from_millis);
+            let (running, queued) = (ms(had), ms(threads * at - had));
+            (Scheduling { processor_time: ms(had / 10 * 10), running, queued, is_runnable: true }, 0)
+        }
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_processor_is_spoken_for_if_its_backups_are_crowded_too() {
+        let throughout = Vec::from_iter((200..=5100).step_by(100));
+        assert_eq!(repeats(false, sharing(1, 100)), throughout);
+        assert_eq!(repeats(false, sharing(3, 70)), throughout);
+    }
+
+    #[test]
+    fn starved_threads_are_not_spoken_for_beside_uncrowded_backups_however_many_they_are() {
+        assert!(repeats(true, sharing(3, 70)).is_empty());
+        assert_eq!(repeats(true, sharing(3, 20)).pop(), Some(5100), "they are only crowded");
     }
 
     #[test]

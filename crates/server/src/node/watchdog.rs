@@ -27,7 +27,7 @@ use waybill_protocol::{NodeMessage, VersionGate};
 
 use super::event_loop::lock;
 use super::last_words;
-use super::pulse::{self, LongTurn, Pulse};
+use super::pulse::{self, LongTurn, Pulse, Scheduling};
 use crate::net::{Links, MemberMessage, Party};
 use crate::process;
 
@@ -153,6 +153,10 @@ pub(super) fn is_busy() -> bool {
     PERIODS_SINCE_TURN.load(Relaxed) >= BUSY_PERIODS
 }
 
+fn time_of(ticks: u64) -> Duration {
+    Duration::from_millis(ticks * 1000 / procfs::ticks_per_second())
+}
+
 impl Watchdog {
     fn look(&mut self) {
         let (crashing, mut threads) = (last_words::awaited_by(), WATCHED.lock());
@@ -195,11 +199,12 @@ impl Watchdog {
 
     fn keep_pulse(&mut self, threads: &[Watched]) {
         let now = Instant::now();
-        let processor_time = threads.iter().filter_map(Watched::usage).map(|usage| usage.processor_time).sum();
+        let mut latest = Scheduling::default();
+        threads.iter().for_each(|watched| watched.add_to(&mut latest));
         let is_running_away =
             threads.iter().filter_map(|it| it.seen).any(|job| job.is_running_away(self.election_timeout));
-        let turn = self.long_turn.get_or_insert_with(|| LongTurn::new(now, processor_time, self.election_timeout));
-        if turn.poll_repeat(now, processor_time, is_running_away) {
+        let turn = self.long_turn.get_or_insert_with(|| LongTurn::new(now, latest, self.election_timeout));
+        if turn.poll_repeat(now, latest, is_running_away, self.pulse.has_uncrowded_backups()) {
             self.pulse.repeat(&mut lock(&self.links[0]));
         }
         let silence = turn.silence(now).div_duration_f64(self.election_timeout);
@@ -289,14 +294,25 @@ impl Watched {
 
     fn usage(&self) -> Option<Usage> {
         let stat = self.thread.as_ref()?.stat().ok()?;
-        let time = |ticks| Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
         Some(Usage {
             at: Instant::now(),
-            processor_time: time(stat.utime + stat.stime),
-            computed: time(stat.utime),
+            processor_time: time_of(stat.utime + stat.stime),
+            computed: time_of(stat.utime),
             odometer: self.odometer.read(),
             resident_bytes: stat.rss * procfs::page_size(),
         })
+    }
+
+    fn add_to(&self, total: &mut Scheduling) {
+        let Some(thread) = &self.thread else { return };
+        if let Ok(stat) = thread.stat() {
+            total.processor_time += time_of(stat.utime + stat.stime);
+            total.is_runnable |= stat.state == 'R';
+        }
+        if let Ok(counts) = thread.schedstat() {
+            total.running += Duration::from_nanos(counts.sum_exec_runtime);
+            total.queued += Duration::from_nanos(counts.run_delay);
+        }
     }
 
     /// Notes what the job that is running has used, and returns it.
