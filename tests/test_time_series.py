@@ -169,6 +169,15 @@ def test_one_array_filter_picks_the_same_items_in_the_meta_field_and_beside_it(d
 
 
 @pytest.mark.waybill_only
+def test_a_views_filter_is_sorted_unless_the_view_computes_the_meta_field(db):
+    db.create_collection("readings", timeseries=SERIES).insert_one({"at": NOW, "reefer": UNSORTED, "note": UNSORTED})
+    for name, stage in {"first": {"$project": {"reefer": 1}}, "computed": {"$set": {"reefer": "$note"}}}.items():
+        view = db.create_collection(name, viewOn="readings", pipeline=[stage, {"$limit": 5}])
+        assert [len(list(view.find({"reefer": {test: UNSORTED}}))) for test in ("$eq", "$ne")] == [1, 0]
+        assert view.count_documents({"reefer": UNSORTED}) == 1
+
+
+@pytest.mark.waybill_only
 def test_the_event_of_a_series_creation_makes_a_copy(db):
     with db.watch(show_expanded_events=True) as stream:
         readings = db.create_collection("readings", timeseries=SERIES)

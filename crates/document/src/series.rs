@@ -82,6 +82,35 @@ impl MetaField {
         self.sort(filter, Role::Clauses)
     }
 
+    /// For a `$match` that follows a view's stages, if those give the field no other value.
+    pub fn sort_stage_after<'a>(
+        &self,
+        earlier: impl Iterator<Item = &'a RawDocument>,
+        stage: &RawDocument,
+    ) -> Option<RawDocumentBuf> {
+        let sorted = self.sort_filter(Value::from(stage).get("$match").document()?)?;
+        let mut earlier = earlier.flat_map(|stage| Value::from(stage).fields());
+        earlier
+            .all(|(name, operand)| self.is_kept_by(name, operand))
+            .then(|| path::with(stage.into(), "$match", (&sorted).into()))
+    }
+
+    fn is_kept_by(&self, stage: &str, operand: Value) -> bool {
+        let is_own = |name: &str| path::is_within(name, &self.0);
+        let spares = |outputs: Value| outputs.is_document() && !outputs.fields().any(|(name, _)| is_own(name));
+        let only_picks = |value: Value| !value.is_container() && value.kind != Kind::String;
+        match stage {
+            "$match" | "$sort" | "$limit" | "$skip" | "$sample" | "$unset" | "$unwind" => true,
+            "$project" => {
+                operand.is_document() && operand.fields().all(|(name, value)| !is_own(name) || only_picks(value))
+            }
+            "$addFields" | "$set" => spares(operand),
+            "$setWindowFields" => spares(operand.get("output")),
+            "$lookup" | "$graphLookup" => operand.get("as").str().is_some_and(|name| !is_own(name)),
+            _ => false,
+        }
+    }
+
     /// Those of its `$elemMatch`.
     pub fn sort_projection(&self, projection: &RawDocument) -> Option<RawDocumentBuf> {
         self.sort(projection, Role::Projection)

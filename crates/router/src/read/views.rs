@@ -29,8 +29,17 @@ impl Operation {
     ) -> Result<(Batch, Collation), Cause> {
         let resolved = self.resolve_met_view(namespace).await?;
         let collation = resolved.collation_for(collation)?;
-        let (all, hint) = ([&self.stages_of_view(&resolved), stages].concat(), self.hint_beneath(&resolved, hint)?);
-        let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new(), collation).await;
+        let hint = self.hint_beneath(&resolved, hint)?;
+        // Only reading the collection proves whether it sorts a `metaField`.
+        let mut assumed = self.sorted_for_series(&resolved, stages).unwrap_or_else(|| stages.to_vec());
+        let started = loop {
+            let all = [&self.stages_of_view(&resolved)[..], &assumed].concat();
+            let started = self.start_pipeline(&resolved.source, &all, hint.clone(), BTreeMap::new(), collation).await;
+            match self.sorted_for_series(&resolved, stages).filter(|met| started.is_ok() && *met != assumed) {
+                Some(met) => assumed = met,
+                None => break started,
+            }
+        };
         // What was taken for the collection beneath it may have become a view.
         if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
             && self.worker.resolve_view(namespace, self.snapshot(), None).await? != resolved
@@ -41,6 +50,19 @@ impl Operation {
         self.check_view_held(namespace, &resolved).await?;
         let collation = collation.or(self.met_collation).unwrap_or_default();
         Ok((self.finish_pipeline(namespace, started, batching).await?, collation))
+    }
+
+    /// The stages, with their first filter sorted if the view shows a time series' sorted `metaField` as it is.
+    /// Nothing if the collection's route is not at hand.
+    fn sorted_for_series(&self, view: &Resolved, stages: &[Document]) -> Option<Vec<Document>> {
+        let (route, mut stages) = (self.worker.routes().get(&view.source)?, stages.to_vec());
+        if let Some(meta_field) = route.binding().meta_field()
+            && let Some(first) = stages.first_mut()
+            && let Some(sorted) = meta_field.sort_stage_after(view.stages.iter().map(|it| trusted(it)), trusted(first))
+        {
+            *first = shared(sorted);
+        }
+        Some(stages)
     }
 
     /// Otherwise its user may learn only what the view returns.
