@@ -149,7 +149,8 @@ impl Rules {
         for index in definition.secondary_indexes() {
             let begin =
                 |spec: IndexSpec| entry.begin_indexes(std::slice::from_ref(&spec)).map(|(next, _)| (spec, next));
-            match IndexSpec::parse(&IndexSpec::to_make_again(index, &definition.options)).and_then(begin) {
+            let spec = IndexSpec::parse(&IndexSpec::to_make_again(index, &definition.options));
+            match spec.and_then(IndexSpec::with_latest_keys).and_then(begin) {
                 Ok((spec, next)) => {
                     entry = next.with_context(|| format!("its index {} repeats another", spec.name()))?;
                     indexes.push(spec);

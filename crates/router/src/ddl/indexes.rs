@@ -118,14 +118,12 @@ impl Ddl {
         }
     }
 
-    /// Each with the latest keys that every member can make. Only those of text and wildcard indexes have changed.
+    /// Each with the latest keys that every member can make.
     async fn new_indexes(&self, specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
         let specs = parse_all(specs)?;
         let is_open = specs.iter().any(IndexSpec::reads_other_paths) && self.is_open(VersionGate::SECOND_KEYS).await?;
-        let keyed = |spec: IndexSpec| {
-            let version = if is_open && spec.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
-            spec.with_key_version(version)
-        };
+        let keyed =
+            |spec: IndexSpec| if is_open { spec.with_latest_keys() } else { spec.with_key_version(KeyVersion::First) };
         specs.into_iter().map(keyed).collect()
     }
 

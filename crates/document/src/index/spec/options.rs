@@ -34,6 +34,12 @@ impl IndexSpec {
         Ok(index)
     }
 
+    /// As a finalised cluster builds it. Only the keys of text and wildcard indexes have changed.
+    pub fn with_latest_keys(self) -> Result<Self> {
+        let latest = if self.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
+        self.with_key_version(latest)
+    }
+
     /// For an index that has yet to be built.
     pub fn with_key_version(self, key_version: KeyVersion) -> Result<Self> {
         let next = Self { key_version, ..self };
