@@ -154,6 +154,28 @@ def test_no_update_can_store_what_is_too_deep_to_insert(old, round_trip):
     round_trip()
 
 
+def test_no_index_is_made_unique_beside_its_twin(old, round_trip):
+    old.shop.things.create_index("number")
+    old.shop.things.create_index("number", unique=True, name="one_of_each")
+    old.shop.command("collMod", "things", index={"name": "number_1", "prepareUnique": True})
+    with fails(85):
+        old.shop.command("collMod", "things", index={"name": "number_1", "unique": True})
+    round_trip()
+
+
+def test_a_language_that_a_text_index_does_not_read_is_restored(old, round_trip):
+    old.shop.things.create_index([("note", "text")])
+    old.shop.things.insert_one({"note": {"language": "pl"}})
+    round_trip()
+
+
+def test_a_shard_keys_index_does_not_take_the_clustered_name(old, round_trip):
+    things = old.shop.create_collection("things", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "depot_1"})
+    shard(things, {"depot": 1}).insert_one({"depot": 1})
+    assert [index["name"] for index in things.list_indexes()] == ["depot_1", "depot_1_key"]
+    round_trip()
+
+
 def test_keys_too_deep_to_be_bounds_do_not_stop_a_drain():
     with Cluster.running(groups=3) as cluster, MongoClient(cluster.uri) as client:
         things = shard(client.shop.things, {"site": 1})

@@ -9,7 +9,7 @@
 //! It is stored as an index that is being built. Format 30 would take it for a copy of its own, so a conversion waits for a gate.
 
 use bson::cstr;
-use waybill_document::{IndexSpec, Result, field, trusted};
+use waybill_document::{IndexSpec, Result, WorkMeter, field, trusted};
 use waybill_protocol::{Document, IndexId};
 
 use crate::fields::shared;
@@ -46,7 +46,11 @@ impl CollectionEntry {
     /// For a built index that is not being converted.
     pub fn begin_conversion(&self, index: &IndexEntry) -> Result<Self> {
         let unique = shared(&index.parsed()?.made_unique().to_document());
-        self.check_may_refuse_duplicates(&IndexSpec::stored(&unique, &Default::default())?)?;
+        let unique = IndexSpec::stored(&unique, &Default::default())?;
+        self.check_may_refuse_duplicates(&unique)?;
+        let (spares, mut others) = (self.spares_of(&[index.id])?, self.specs()?.split_off(1));
+        others.retain(|(id, _)| *id != index.id && !spares.contains(id));
+        self.find_equivalent(&unique, &others, &WorkMeter::start())?;
         let mut next = self.redefined();
         next.last_index = IndexId(self.last_index.0 + 1);
         next.indexes.iter_mut().filter(|it| it.id == index.id).for_each(|it| it.conversion = Some(next.last_index));

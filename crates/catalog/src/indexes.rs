@@ -93,7 +93,7 @@ impl CollectionEntry {
             let spec = &spec.inheriting(default);
             spec.check_kind()?;
             let is_on_id = same_pattern(spec.pattern(), IndexSpec::primary().pattern());
-            let clustered_name = self.clustered_index().and_then(|index| index.get_str("name").ok());
+            let clustered_name = self.clustered_name();
             if spec.is_clustered() && !(is_on_id && clustered_name.is_some()) {
                 let message = "The option 'clustered' is only for the index that a collection was created with";
                 return Err(Error::new(Code(6243700), message));
@@ -123,7 +123,7 @@ impl CollectionEntry {
                 let message = format!("only one text index per collection allowed, found {}", other.name());
                 return Err(Error::new(Code::IndexOptionsConflict, message));
             }
-            if let Some(id) = find_equivalent(spec, &present, &meter)? {
+            if let Some(id) = self.find_equivalent(spec, &present, &meter)? {
                 ids.push(id);
                 continue;
             }
@@ -179,6 +179,10 @@ impl CollectionEntry {
 
     pub(crate) fn clustered_index(&self) -> Option<&bson::RawDocument> {
         trusted(&self.options).get_document("clusteredIndex").ok()
+    }
+
+    fn clustered_name(&self) -> Option<&str> {
+        self.clustered_index()?.get_str("name").ok()
     }
 
     /// Whether a group takes next to no time to compile the filters of all its partial indexes.
@@ -343,15 +347,33 @@ impl CollectionEntry {
         if specs.iter().any(|(_, spec)| spec.name() == name.join("_") && !spec.collation().is_simple()) {
             name.push("simple".to_owned());
         }
+        if self.clustered_name() == Some(&name.join("_")) {
+            name.push("key".to_owned());
+        }
         let mut spec = rawdoc! { "key": key.as_document().to_owned(), "name": name.join("_") };
         if unique {
             spec.append(cstr!("unique"), true);
         }
         let spec = IndexSpec::parse(&spec)?;
-        find_equivalent(&spec, &specs, &WorkMeter::start())?;
+        self.find_equivalent(&spec, &specs, &WorkMeter::start())?;
         check_room(&specs)?;
         let id = IndexId(self.last_index.0 + 1);
         Ok(Some(IndexEntry::new(id, shared(&spec.to_document()))))
+    }
+
+    /// As `find_equivalent`, which an index that is being made unique must also pass as it will be.
+    /// A restore could not make two that differ only in their names.
+    pub(crate) fn find_equivalent(
+        &self,
+        spec: &IndexSpec,
+        present: &[(IndexId, IndexSpec)],
+        meter: &WorkMeter,
+    ) -> Result<Option<IndexId>> {
+        let found = find_equivalent(spec, present, meter)?;
+        for index in self.indexes.iter().filter(|index| found.is_none() && index.conversion.is_some()) {
+            find_equivalent(spec, &[(index.id, index.parsed()?.made_unique())], meter)?;
+        }
+        Ok(found)
     }
 
     /// The index on `_id` first.

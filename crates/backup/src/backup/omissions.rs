@@ -2,20 +2,21 @@
 //! documents.
 //!
 //! Invariant: no such thing keeps a document from being restored. Each is named, and fails the command in the end.
-//! A later backup has no such excuse, so whatever is wrong with it refuses it whole.
+//! A later backup has one such excuse: an index that repeats another, or its name. Whatever else is wrong with it refuses it whole.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use waybill_document::Error;
+use waybill_document::{Code, Error};
 
 use super::manifest::{Collection, Manifest};
 
 #[derive(Default)]
 pub(super) struct Omissions {
     are_allowed: bool,
+    are_repeats_allowed: bool,
     /// With their namespaces.
     parts: Mutex<BTreeSet<(String, Omitted)>>,
     documents_set_aside: AtomicU64,
@@ -29,12 +30,13 @@ pub(super) enum Omitted {
 
 impl Omissions {
     pub(super) fn allowed_in(manifest: &Manifest) -> Self {
-        Self { are_allowed: manifest.is_of_first_release(), ..Self::default() }
+        Self { are_allowed: manifest.is_of_first_release(), are_repeats_allowed: true, ..Self::default() }
     }
 
     /// Passes the refusal on, unless that part may be left out.
     pub(super) fn excuse(&self, namespace: &str, part: Omitted, refusal: Error) -> Result<(), Error> {
-        if !self.are_allowed {
+        let is_repeat = matches!(refusal.code, Code::IndexOptionsConflict | Code::IndexKeySpecsConflict);
+        if !(self.are_allowed || self.are_repeats_allowed && is_repeat) {
             return Err(refusal);
         }
         let name = match &part {
