@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use parking_lot::Mutex;
 use waybill_client::Deployment;
-use waybill_document::field;
+use waybill_document::{IndexSpec, field};
 
 use super::state::Exact;
 use super::survey::SCRATCH;
@@ -17,9 +17,10 @@ use crate::definition::Definition;
 
 /// Of one side's documents. More are taken in halves.
 const BYTES_MAX: usize = 32 << 20;
-/// Of a transaction's documents, times their indexes. Any few bytes may make a key, and transactions that together overfill
-/// MongoDB's cache get no error, but all stall.
-const INDEXED_BYTES_MAX: usize = 256 << 10;
+/// Of a transaction's index entries. Transactions that together overfill MongoDB's cache get no error, but all stall.
+const INDEXED_BYTES_MAX: usize = 512 << 10;
+/// About what that cache spends on an entry, besides its key.
+const ENTRY_BYTES: usize = 128;
 
 /// Threads that keep their connections from one batch to the next.
 pub(super) struct Mirrors(Sender<(Job, Sender<Result<Unsettled>>)>);
@@ -99,7 +100,8 @@ impl Mirror {
         }
         // An update could not always give a document its new shard key, nor two documents each other's unique keys.
         let names = (collection.database.as_str(), collection.name.as_str());
-        let indexes = if self.uses_transactions { collection.secondary_indexes().count() } else { 0 };
+        let indexes = collection.secondary_indexes().filter(|_| self.uses_transactions);
+        let indexes = &Vec::from_iter(indexes.map(|it| IndexSpec::parse(&IndexSpec::without_unknown_options(it)).ok()));
         for some in parts(&stale, indexes) {
             self.target.delete_each(names, some.iter().map(|it| exactly(collection, it)).collect::<Result<_>>()?)?;
         }
@@ -132,15 +134,28 @@ impl Mirror {
     }
 }
 
-/// Each is one document, or is within `INDEXED_BYTES_MAX`.
-fn parts<'a>(documents: &'a [&RawDocumentBuf], indexes: usize) -> impl Iterator<Item = &'a [&'a RawDocumentBuf]> {
-    let mut bytes = 0;
-    documents.chunk_by(move |last, next| {
-        bytes += last.as_bytes().len();
-        let has_room = (bytes + next.as_bytes().len()) * indexes <= INDEXED_BYTES_MAX;
-        bytes *= usize::from(has_room);
+/// Each is one document, or is within `INDEXED_BYTES_MAX`. An index is absent if it is of a kind that only MongoDB has.
+fn parts<'a>(
+    documents: &'a [&RawDocumentBuf],
+    indexes: &[Option<IndexSpec>],
+) -> impl Iterator<Item = &'a [&'a RawDocumentBuf]> {
+    let weigh =
+        move |document: &RawDocument| indexes.iter().map(|it| indexed_bytes(it.as_ref(), document)).sum::<usize>();
+    let mut bytes = documents.first().map_or(0, |first| weigh(first));
+    documents.chunk_by(move |_, next| {
+        let more = weigh(next);
+        let has_room = bytes + more <= INDEXED_BYTES_MAX;
+        bytes = if has_room { bytes + more } else { more };
         has_room
     })
+}
+
+/// If its keys cannot be listed, any few bytes may make one.
+fn indexed_bytes(index: Option<&IndexSpec>, document: &RawDocument) -> usize {
+    match index.and_then(|index| index.keys(document).ok()) {
+        Some(keys) => keys.bytes + keys.keys.len() * ENTRY_BYTES,
+        None => document.as_bytes().len() / 8 * ENTRY_BYTES,
+    }
 }
 
 /// `None` if there are several `ids`, and their documents are too large to hold.
@@ -194,4 +209,15 @@ fn exactly(collection: &Definition, document: &RawDocument) -> Result<RawDocumen
         filter.append(<&bson::raw::CStr>::try_from(path)?, equal);
     }
     Ok(filter)
+}
+
+#[test]
+fn a_part_is_bounded_by_the_keys_that_its_documents_make() {
+    let article = rawdoc! {"tags": RawArrayBuf::from_iter(0..100), "summary": "x".repeat(2000)};
+    let sizes = |key: RawDocumentBuf| {
+        let index = IndexSpec::parse(&rawdoc! {"key": key, "name": "index"}).unwrap();
+        Vec::from_iter(parts(&[&article; 5], &[Some(index)]).map(<[_]>::len))
+    };
+    assert_eq!(sizes(rawdoc! {"tags": 1}), [5]);
+    assert_eq!(sizes(rawdoc! {"tags": 1, "summary": 1}), [2, 2, 1]);
 }
