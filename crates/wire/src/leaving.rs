@@ -7,12 +7,10 @@
 //! A driver that knows one address cannot be steered, and is sent away with `ShutdownInProgress`. Closing its
 //! connections would not do: Node's repeats only the first of the writes that lose theirs together.
 
-use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument};
-use rustc_hash::FxBuildHasher;
 use waybill_document::{Code, Error};
 use waybill_router::{Advice, Mode};
 
@@ -22,10 +20,11 @@ use crate::frontend::{Frontend, Service};
 
 /// Drivers smooth their timings, with a new one counting for a fifth or a tenth.
 const SLOW_HELLO: Duration = Duration::from_millis(500);
-/// A monitor's first is all that a new driver goes by, so it counts in full.
+/// A connection's first is all that a new driver goes by. So it may be for one that had lost its connection for timings,
+/// and it then counts for a fifth.
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
-/// For a first one that may be a pool's, for which a request with a time limit is waiting.
-const SLOW_DOUBTFUL_HELLO: Duration = Duration::from_millis(50);
+/// Node's driver repeats its latest timing until that counts in full, so its pool's requests need not wait as long.
+const SLOW_FIRST_HELLO_OF_NODE: Duration = Duration::from_millis(50);
 const CHECK_HELD_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +39,15 @@ pub enum Leaving {
 }
 
 #[derive(Default)]
-pub(crate) struct LeavingFlag(AtomicU8);
+pub(crate) struct LeavingFlag {
+    stage: AtomicU8,
+    /// A command has been held, so some client knows no other router.
+    has_held: AtomicBool,
+}
 
 impl Service {
     pub fn leave(&self, stage: Leaving) {
-        self.0.leaving.0.store(stage as u8, Relaxed);
+        self.0.leaving.stage.store(stage as u8, Relaxed);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -54,7 +57,7 @@ impl Service {
 
 impl LeavingFlag {
     pub(crate) fn has_reached(&self, stage: Leaving) -> bool {
-        self.0.load(Relaxed) >= stage as u8
+        self.stage.load(Relaxed) >= stage as u8
     }
 }
 
@@ -65,36 +68,31 @@ impl Frontend {
         self.host.has_worked.take() || is_running
     }
 
-    pub fn monitors(&self) -> Vec<Monitor> {
-        self.connections.values().filter_map(|(it, _)| it.monitor.get()).collect()
+    /// Whether some driver may still be choosing this router, which has been steering for so long.
+    pub fn has_unsteered_driver(&self, steered_for: Duration) -> bool {
+        self.connections.values().filter_map(|(it, _)| it.monitor.get()).any(|monitor| match monitor {
+            Monitor::Polling { is_steered } => !is_steered,
+            Monitor::Streaming { heartbeat } => steered_for < heartbeat.saturating_mul(2).saturating_add(SLOW_HELLO),
+        })
     }
 }
 
 /// A connection that has sent only `hello`, and may be how a driver with a choice of routers watches this one.
 #[derive(Clone, Copy)]
-pub struct Monitor {
-    /// A hash of its address and its description of itself.
-    driver: u64,
-    is_streaming: bool,
-    is_steered: bool,
-}
-
-impl Monitor {
-    /// Whether, among all of a router's, some driver would go on choosing it after its exit. One that streams sees the
-    /// exit, and has one more connection for its timings. Any beyond those may be polling.
-    pub fn is_any_left_behind(mut all: Vec<Self>) -> bool {
-        all.sort_by_key(|it| it.driver);
-        all.chunk_by(|a, b| a.driver == b.driver).any(|alike| {
-            let streams = alike.iter().filter(|it| it.is_streaming).count();
-            alike.len() > 2 * streams && alike.iter().any(|it| !it.is_steered)
-        })
-    }
+pub(crate) enum Monitor {
+    Polling {
+        is_steered: bool,
+    },
+    /// Its driver times the router on another connection. It may take one heartbeat to find that closed, and one to open it.
+    Streaming {
+        heartbeat: Duration,
+    },
 }
 
 impl Call<'_> {
-    /// Before a `hello` begins to wait.
-    pub(crate) fn note_streaming_monitor(&self) {
-        self.connection.monitor.update(|it| it.map(|it| Monitor { is_streaming: true, ..it }));
+    /// Before a `hello` begins to wait. A driver lets it wait for one heartbeat.
+    pub(crate) fn note_streaming_monitor(&self, heartbeat: Duration) {
+        self.connection.monitor.update(|it| it.map(|_| Monitor::Streaming { heartbeat }));
     }
 
     pub(crate) fn router_is(&self, stage: Leaving) -> bool {
@@ -106,9 +104,8 @@ impl Call<'_> {
 pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     let first_delay = client.map(|client| first_hello_delay(call, client));
     let monitor = &call.connection.monitor;
-    if let Some((client, delay)) = client.zip(first_delay) {
-        let driver = FxBuildHasher.hash_one((call.connection.address, client.as_bytes()));
-        monitor.set((!delay.is_zero()).then_some(Monitor { driver, is_streaming: false, is_steered: false }));
+    if let Some(delay) = first_delay {
+        monitor.set((!delay.is_zero()).then_some(Monitor::Polling { is_steered: false }));
     }
     if !call.router_is(Leaving::Steering) {
         return;
@@ -116,8 +113,10 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     // A monitor's long wait is not timed.
     if !call.streams {
         call.worker().sleep(first_delay.unwrap_or(SLOW_HELLO)).await;
+        if let Some(Monitor::Polling { .. }) = monitor.get() {
+            monitor.set(Some(Monitor::Polling { is_steered: true }));
+        }
     }
-    monitor.update(|it| it.map(|it| Monitor { is_steered: true, ..it }));
     if call.router_is(Leaving::Closed) {
         std::future::pending::<()>().await;
     }
@@ -132,14 +131,17 @@ fn first_hello_delay(call: &Call<'_>, client: &RawDocument) -> Duration {
     // No monitor logs in, and PyMongo's offer no compression.
     let is_pymongo = driver.starts_with("PyMongo");
     let is_pooled = has("speculativeAuthenticate") || has("saslSupportedMechs") || is_pymongo && has("compression");
-    // Each command that is held makes a pool grow, and those that still wait for a connection fail with it.
-    let is_holding = call.router_is(Leaving::Closing);
-    if is_pooled || is_holding || has("loadBalanced") || config.replica_set.is_some() {
+    if is_pooled || has("loadBalanced") || config.replica_set.is_some() {
         Duration::ZERO
     } else if is_pymongo || call.connection.enforces_access() {
         SLOW_FIRST_HELLO
+    } else if call.connection.host.shared.leaving.has_held.load(Relaxed) {
+        // Each command that is held makes a pool grow, and those that still wait for a connection fail with it.
+        Duration::ZERO
+    } else if driver.starts_with("nodejs") {
+        SLOW_FIRST_HELLO_OF_NODE
     } else {
-        SLOW_DOUBTFUL_HELLO
+        SLOW_FIRST_HELLO
     }
 }
 
@@ -148,6 +150,7 @@ pub(crate) async fn hold(command: &Command, call: &Call<'_>) {
     call.connection.is_working.set(false);
     let context = call.options.context(call.connection.time_shown.get());
     while context.as_ref().is_ok_and(|it| is_new_work(command, it.mode)) && !call.router_is(Leaving::Closed) {
+        call.connection.host.shared.leaving.has_held.store(true, Relaxed);
         call.worker().sleep(CHECK_HELD_EVERY).await;
     }
 }

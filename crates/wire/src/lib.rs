@@ -38,7 +38,7 @@ pub use connection::Detached;
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service, Unsent};
-pub use leaving::{Leaving, Monitor};
+pub use leaving::Leaving;
 pub use outline::Outline;
 pub use process::Process;
 pub use refusal::Refusal;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use waybill_protocol::{Instant, Now, Timestamp};
 use waybill_router::{Config, Router, Worker};
-use waybill_wire::{ConnectionId, Effect, Frontend, Leaving, MESSAGE_BYTES_MAX, Monitor, Service, frame_length};
+use waybill_wire::{ConnectionId, Effect, Frontend, Leaving, MESSAGE_BYTES_MAX, Service, frame_length};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OP_COMPRESSED: i32 = 2012;
@@ -196,6 +196,7 @@ fn a_router_that_is_leaving_seems_slow_to_a_new_driver_but_not_to_its_pool() {
         ("PyMongo|c", rawdoc! {}, 200..1000),
         ("PyMongo|c", rawdoc! { "compression": [] }, 0..15),
         ("nodejs", rawdoc! { "compression": [] }, 40..80),
+        ("mongo-java-driver|sync", rawdoc! {}, 200..1000),
         ("nodejs", rawdoc! { "saslSupportedMechs": "admin.clerk" }, 0..15),
         ("nodejs", rawdoc! { "loadBalanced": true }, 0..15),
     ] {
@@ -219,23 +220,34 @@ fn a_driver_that_polls_is_steered_only_by_its_next_hello() {
     rig.frontend.attach(CLIENT, detached);
     service.leave(Leaving::Steering);
     assert!(rig.send(message(0, &poll)));
-    assert!(rig.run_for(Duration::from_millis(100)).is_empty() && Monitor::is_any_left_behind(rig.frontend.monitors()));
+    assert!(rig.run_for(Duration::from_millis(100)).is_empty() && rig.frontend.has_unsteered_driver(Duration::ZERO));
     rig.next_effect();
-    assert!(!Monitor::is_any_left_behind(rig.frontend.monitors()));
+    assert!(!rig.frontend.has_unsteered_driver(Duration::ZERO));
 }
 
 #[test]
-fn a_driver_that_streams_is_not_waited_for() {
-    let [mut stream, mut timer, mut other] = [(); 3].map(|()| Rig::new());
-    for (rig, driver) in [(&mut stream, "nodejs"), (&mut timer, "nodejs"), (&mut other, "java")] {
-        rig.command(&handshake(driver, &rawdoc! {}));
+fn a_driver_that_streams_is_steered_for_two_of_its_heartbeats() {
+    let service = Service::default();
+    let mut rig = Rig::of(&service);
+    let version = rig.command(&handshake("nodejs", &rawdoc! {})).get_document("topologyVersion").unwrap().to_owned();
+    service.leave(Leaving::Steering);
+    let hello = rawdoc! { "hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 10_000, "$db": "admin" };
+    assert!(rig.send(message(0, &hello)));
+    rig.next_effect();
+    assert!(rig.frontend.has_unsteered_driver(Duration::from_secs(20)));
+    assert!(!rig.frontend.has_unsteered_driver(Duration::from_secs(21)));
+}
+
+#[test]
+fn a_closing_router_seems_slow_to_a_new_driver_unless_it_may_be_a_held_ones_pool() {
+    for (driver, has_held, is_slow) in [("PyMongo", true, true), ("nodejs", false, true), ("nodejs", true, false)] {
+        let service = Service::default();
+        let [mut held, mut new] = [(); 2].map(|()| Rig::of(&service));
+        service.leave(Leaving::Closing);
+        assert!(!has_held || held.send(ping()) && held.run_for(Duration::ZERO).is_empty());
+        assert!(new.send(message(0, &handshake(driver, &rawdoc! {}))));
+        assert_eq!(new.run_for(Duration::from_millis(20)).is_empty(), is_slow, "{driver}, {has_held}");
     }
-    let hello = stream.awaiting_hello();
-    assert!(stream.send(message(0, &hello)) && stream.run_for(Duration::ZERO).is_empty());
-    let is_awaited =
-        |rigs: &[&Rig]| Monitor::is_any_left_behind(rigs.iter().flat_map(|it| it.frontend.monitors()).collect());
-    assert!(!is_awaited(&[&stream, &timer]));
-    assert!(is_awaited(&[&stream, &timer, &timer]) && is_awaited(&[&stream, &other]));
 }
 
 #[test]
@@ -243,8 +255,6 @@ fn a_command_that_a_closing_router_held_is_told_to_go_elsewhere() {
     let service = Service::default();
     let mut rig = Rig::of(&service);
     service.leave(Leaving::Closing);
-    // Its pool must be able to grow without delay.
-    rig.command(&handshake("nodejs", &rawdoc! {}));
     assert!(rig.send(ping()));
     assert!(rig.run_for(Duration::from_millis(100)).is_empty());
     service.leave(Leaving::Closed);

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use waybill_router::{Router, Worker};
-use waybill_wire::{Frontend, Leaving, Monitor, Service};
+use waybill_wire::{Frontend, Leaving, Service};
 
 use super::Workers;
 use super::visits::{Mail, run_task};
@@ -29,10 +29,11 @@ pub(super) struct Drain {
 impl Drain {
     /// Returns when the process may exit, which is at most `REFUSING` after `limit`.
     pub(super) fn run(&self, limit: Duration) {
-        let end = Instant::now() + limit;
+        let began = Instant::now();
+        let end = began + limit;
         tracing::info!("draining clients for up to {limit:?}; SIGINT, or a second signal, stops at once");
         self.service.leave(Leaving::Steering);
-        let is_needed = || self.has_pinned_work() || self.has_unsteered_driver();
+        let is_needed = || self.has_pinned_work() || self.has_unsteered_driver(began.elapsed());
         self.await_quiet(end - CLOSING.min(limit / 2), QUIET, is_needed);
 
         self.service.leave(Leaving::Closing);
@@ -61,7 +62,7 @@ impl Drain {
         let mut busy_at = Instant::now();
         while self.workers.connections.get() > 0 {
             let now = Instant::now();
-            if self.ask_all(Frontend::poll_activity).is_none_or(|all| all.contains(&true)) || is_needed() {
+            if self.is_any(Frontend::poll_activity) || is_needed() {
                 busy_at = now;
             }
             if now - busy_at >= quiet || now >= deadline {
@@ -77,18 +78,18 @@ impl Drain {
         stats.open_transactions > 0 || stats.open_cursors > stats.change_streams
     }
 
-    fn has_unsteered_driver(&self) -> bool {
-        self.ask_all(Frontend::monitors).is_none_or(|all| Monitor::is_any_left_behind(all.concat()))
+    fn has_unsteered_driver(&self, steered_for: Duration) -> bool {
+        self.is_any(move |frontend| frontend.has_unsteered_driver(steered_for))
     }
 
-    /// Nothing if a thread is too busy to answer.
-    fn ask_all<T: Send + 'static>(&self, ask: fn(&Frontend) -> T) -> Option<Vec<T>> {
+    /// Also if a thread is too busy to answer.
+    fn is_any(&self, ask: impl Fn(&Frontend) -> bool + Copy + Send + 'static) -> bool {
         let (reply, answers) = mpsc::channel();
         let asked = self.workers.started();
         for worker in asked {
             let reply = reply.clone();
             worker.post(Mail::Visit(Box::new(move |_, frontend| _ = reply.send(ask(frontend)))));
         }
-        asked.iter().map(|_| answers.recv_timeout(QUIET).ok()).collect()
+        asked.iter().any(|_| answers.recv_timeout(QUIET).unwrap_or(true))
     }
 }

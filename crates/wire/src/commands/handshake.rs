@@ -80,7 +80,7 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
         (None, None) => {}
         (Some(version), Some(millis)) => {
             call.streams = true;
-            call.note_streaming_monitor();
+            call.note_streaming_monitor(Duration::from_millis(millis));
             if call.is_repeat || version.get_object_id("processId").is_ok_and(|known| known == process_id) {
                 // A driver acts on its timings only when its monitor hears something.
                 let millis = if call.router_is(Leaving::Steering) { LEAVING_PAUSE_MS.min(millis) } else { millis };
