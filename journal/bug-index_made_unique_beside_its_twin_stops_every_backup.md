@@ -13,4 +13,4 @@ And a restore now leaves out an index that repeats another or its name, says so,
 
 **Cost.** None.
 
-**Test.** `test_no_index_is_made_unique_beside_its_twin`. The race with a running conversion has no test.
+**Test.** `test_no_index_is_made_unique_beside_its_twin`. The race with a running conversion is in `an_index_that_is_being_converted_rules_out_what_a_unique_one_does`.

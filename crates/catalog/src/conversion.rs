@@ -57,6 +57,12 @@ impl CollectionEntry {
         Ok(next)
     }
 
+    /// The indexes that are being converted, as they will be. No other change may rule one out meanwhile.
+    pub(crate) fn once_converted(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
+        let converting = self.indexes.iter().filter(|index| index.conversion.is_some());
+        converting.map(|index| Ok((index.id, index.parsed()?.made_unique()))).collect()
+    }
+
     /// The index that a build's is the trial of, or else that one itself.
     pub fn subject_of(&self, built: IndexId) -> IndexId {
         self.indexes.iter().find(|index| index.conversion == Some(built)).map_or(built, |index| index.id)
@@ -99,4 +105,29 @@ pub(crate) fn fold_trials(stored: Vec<IndexEntry>) -> Result<Vec<IndexEntry>> {
         }
     }
     Ok(indexes)
+}
+
+#[cfg(test)]
+mod tests {
+    use bson::rawdoc;
+    use waybill_document::Code;
+
+    use super::*;
+    use crate::SystemCollection;
+
+    #[test]
+    fn an_index_that_is_being_converted_rules_out_what_a_unique_one_does() {
+        let seal = |name: &str, unique: bool| {
+            IndexSpec::parse(&rawdoc! { "key": { "seal": 1 }, "name": name, "unique": unique }).unwrap()
+        };
+        let blank = SystemCollection::Nothing.route().entry().clone();
+        let plain = blank.with_empty_indexes(&[seal("seal", false)]).unwrap().unwrap();
+        let refusals = |entry: &CollectionEntry| {
+            let sharded = entry.begin_sharding(&rawdoc! { "depot": 1 }, false, &entry.layout.groups());
+            [sharded.err(), entry.begin_indexes(&[seal("twin", true)]).err()].map(|it| it.map(|error| error.code))
+        };
+        assert_eq!(refusals(&plain), [None, None]);
+        let converting = plain.begin_conversion(&plain.indexes[0]).unwrap();
+        assert_eq!(refusals(&converting), [Some(Code::InvalidOptions), Some(Code::IndexOptionsConflict)]);
+    }
 }

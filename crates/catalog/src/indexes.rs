@@ -318,7 +318,8 @@ impl CollectionEntry {
             return Err(Error::new(Code::InvalidOptions, "can't shard a capped collection"));
         }
         let specs = self.specs()?;
-        if let Some((_, spec)) = specs[1..].iter().find(|(_, spec)| !may_be_sharded_by(spec, key)) {
+        let converted = self.once_converted()?;
+        if let Some((_, spec)) = specs[1..].iter().chain(&converted).find(|(_, spec)| !may_be_sharded_by(spec, key)) {
             return Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, key)));
         }
         if unique && key.is_hashed() {
@@ -370,8 +371,8 @@ impl CollectionEntry {
         meter: &WorkMeter,
     ) -> Result<Option<IndexId>> {
         let found = find_equivalent(spec, present, meter)?;
-        for index in self.indexes.iter().filter(|index| found.is_none() && index.conversion.is_some()) {
-            find_equivalent(spec, &[(index.id, index.parsed()?.made_unique())], meter)?;
+        if found.is_none() {
+            find_equivalent(spec, &self.once_converted()?, meter)?;
         }
         Ok(found)
     }
