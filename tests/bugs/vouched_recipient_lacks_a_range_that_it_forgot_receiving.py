@@ -5,7 +5,7 @@ The range reads as empty, though no client wrote to it while that member was awa
 
 Promise: after vouching, only the "latest writes" may be missing (docs/operating.md).
 
-Cause: a donor lets go once a majority of the recipient has the range; see the journal's page of this name.
+Cause: a donor let go once a majority of the recipient has the range; see the journal's page of this name.
 
 With CONTROL=1 the survivor misses nothing.
 """

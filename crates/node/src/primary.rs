@@ -20,6 +20,8 @@ pub(crate) struct Primary {
     unapplied: VecDeque<Proposal>,
     pace: Pace,
     confirming: Option<Round>,
+    /// What was majority-committed at some time, until every member has it.
+    unlevel: Option<(Instant, LogIndex)>,
 }
 
 struct Proposal {
@@ -32,7 +34,8 @@ struct Proposal {
 }
 
 impl Primary {
-    pub(crate) fn new(term: Term, shard: Shard) -> Self {
+    pub(crate) fn new(term: Term, mut shard: Shard) -> Self {
+        shard.set_level_at(Instant::default());
         Self {
             term,
             shard,
@@ -41,6 +44,7 @@ impl Primary {
             unapplied: VecDeque::new(),
             pace: Pace::default(),
             confirming: None,
+            unlevel: None,
         }
     }
 
@@ -64,6 +68,10 @@ impl Primary {
         }
         if let Some(round) = self.confirming.take_if(|_| !replica.is_confirming()) {
             self.shard.handle_confirmed(round);
+        }
+        self.unlevel.get_or_insert((now.instant, replica.majority_committed()));
+        if let Some((at, _)) = self.unlevel.take_if(|(_, index)| replica.is_in_every_backup(*index)) {
+            self.shard.set_level_at(at);
         }
         self.shard.set_disk_full(replica.is_out_of_space());
         self.shard.set_room(replica.room_bytes());

@@ -75,14 +75,15 @@ pub use read::{
     ReadTime, Yield,
 };
 pub use request::{
-    Ask, ChangesRequest, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records,
-    RecordsRequest, Request, Transfer,
+    Ask, ChangesRequest, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, Keeping, LedgerRequest,
+    Records, RecordsRequest, Request, Transfer,
 };
 pub use reservation::{Reservation, ReservationState, Reservations};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{
-    Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transferred, Usage,
+    Arrival, Backlog, Holding, KeptRange, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step,
+    Transferred, Usage,
 };
 pub use version::{FIRST_ROLLING_FORMAT, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate};
 pub use wall_clock::WallClock;

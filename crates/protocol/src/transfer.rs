@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, LiveSession, MoveId, RouterId, SessionId, Tally,
-    Term,
+    Term, Timestamp,
 };
 
 /// The group that a range moves to. One that has been formed again has nothing of what the old one was sent.
@@ -70,6 +70,32 @@ pub enum Transferred {
         resume: Option<Bytes>,
     },
     Usage(Usage),
+    Arrival(Arrival),
+    Kept(Vec<KeptRange>),
+    KeptPage {
+        #[serde(deserialize_with = "crate::well_formed")]
+        documents: Vec<Document>,
+        resume: Option<Bytes>,
+    },
+}
+
+/// A range that has been handed over, and that its donor has yet to begin deleting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptRange {
+    pub collection: CollectionId,
+    pub of: MoveId,
+    pub recipient: Recipient,
+    /// Of the handover.
+    pub time: Timestamp,
+}
+
+/// Which of a recipient's members have a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrival {
+    /// An operator has vouched for one that lacked it.
+    Forgotten,
+    InMajority,
+    InAllMembers,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

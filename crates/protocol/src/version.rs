@@ -62,6 +62,8 @@ impl VersionGate {
     pub const KNOWN_GROUPS: Self = Self(31);
     /// A row for each replacement of a member that has been made.
     pub const PAST_REPLACEMENTS: Self = Self(31);
+    /// A donor keeps a range while a member of its recipient lacks it.
+    pub const KEPT_RANGES: Self = Self(31);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

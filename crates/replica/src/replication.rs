@@ -384,6 +384,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// Asked of a primary.
+    pub fn is_in_every_backup(&self, index: LogIndex) -> bool {
+        self.peers.iter().all(|peer| self.matched(peer.member) >= index)
+    }
+
     /// An index up to which every member is known to hold the log.
     pub(crate) fn replicated(&self) -> LogIndex {
         match self.leading {

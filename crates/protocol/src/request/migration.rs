@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::pairs;
+use super::{Keeping, pairs};
 use crate::{
     Backlog, Collection, CollectionId, CollectionRef, KeySpan, MigrationAttempt, MigrationBatch, Placement, Recipient,
     Reply, Request, RouterId, Sample, Step, Tally, Term, Timestamp, Transferred, Usage,
@@ -24,6 +24,7 @@ pub enum Transfer {
     Survey(Survey),
     ListByKey(ListByKey),
     ListUsage(ListUsage),
+    Keeping(Keeping),
 }
 
 pairs! {

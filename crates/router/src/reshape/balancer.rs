@@ -158,6 +158,10 @@ impl Rounds {
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
         self.tell_laggards(&census);
+        for donor in census.holdings.sweepers() {
+            let release = async move |worker: &Balancer| worker.release_arrived(donor).await.map(drop);
+            worker.start_chore(Chore::ReleaseArrived(donor), release);
+        }
         self.remember(&census);
         for id in census.groups.iter().filter(|group| group.joining).map(|group| group.id) {
             self.start(Subject::Group(id), async move |this| {
@@ -237,7 +241,8 @@ impl Rounds {
 
     fn tell_laggards(&self, census: &Census) {
         let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
-        for (group, held) in census.holdings.all() {
+        // Reconciling goes by what a group has forgotten.
+        for (group, held) in census.holdings.all().filter(|&(group, _)| !self.worker.awaits_reconciliation(group)) {
             let awaits_word = held.is_suspended || held.moves().next().is_some();
             let install = match entries.get(&held.collection.id) {
                 Some(&entry) if lags(held, entry, entry.layout.ranges.iter().any(|it| it.group == group)) => {

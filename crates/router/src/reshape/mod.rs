@@ -42,6 +42,7 @@ pub(crate) struct Local {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
     ReadPrimaryZone,
+    ReleaseArrived(GroupId),
     TellLaggard(GroupId),
     TellIfDropped(GroupId, CollectionId),
 }

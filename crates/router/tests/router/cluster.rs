@@ -253,6 +253,11 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_disk_full(full);
     }
 
+    /// Until its next election.
+    pub(crate) fn leave_a_member_behind(&mut self, id: GroupId) {
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_level_at(Instant::default());
+    }
+
     pub(crate) fn set_room(&mut self, id: GroupId, bytes: u64) {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_room(bytes);
     }

@@ -30,6 +30,7 @@ mod global;
 mod group_incarnations;
 mod in_flight;
 mod jitter;
+mod kept_ranges;
 mod key_zones;
 mod late_answers;
 mod layers;

@@ -12,7 +12,7 @@ use crate::losses::status_or_code;
 const CATALOG: GroupId = GroupId::CATALOG;
 
 /// The group forgets all that happens in `change`.
-fn forgetting(cluster: &mut Cluster, group: GroupId, change: impl FnOnce(&mut Cluster)) {
+pub(crate) fn forgetting(cluster: &mut Cluster, group: GroupId, change: impl FnOnce(&mut Cluster)) {
     cluster.pass(500);
     let old = cluster.store_of(group);
     change(cluster);
@@ -20,17 +20,17 @@ fn forgetting(cluster: &mut Cluster, group: GroupId, change: impl FnOnce(&mut Cl
     cluster.vouch_for(group, old);
 }
 
-fn put(cluster: &mut Cluster, router: usize, document: RawDocumentBuf) {
+pub(crate) fn put(cluster: &mut Cluster, router: usize, document: RawDocumentBuf) {
     cluster.run(router, async |client| client.write(insert(document)).await).unwrap();
 }
 
-fn ids(cluster: &mut Cluster, router: usize, filter: RawDocumentBuf) -> Vec<i32> {
+pub(crate) fn ids(cluster: &mut Cluster, router: usize, filter: RawDocumentBuf) -> Vec<i32> {
     let mut ids = numbers(&cluster.run(router, async |client| client.find(find(filter)).await).unwrap(), "_id");
     ids.sort_unstable();
     ids
 }
 
-fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+pub(crate) fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
     cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
 }

@@ -6,11 +6,14 @@
 //!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
-//! Records    C, time, order                           a change, while recording is on; see `changes`
+//! Records    A                                        the latest handover that can no longer be refilled; see `refill`
+//!            A, collection                            the moves whose copy came here while a member lagged
+//!            C, time, order                           a change, while recording is on; see `changes`
 //!            D                                        how far back the changes go
 //!            D, 0                                     the names that prepared changes will need
 //!            D, 1, collection                         a provisional collection whose creation is to be recorded
 //!            D, 3                                     how much of the history came from removed groups
+//!            K, collection, move                      a range that has left, and is not to be swept yet; see `kept`
 //!            N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
 //!            O                                        the capped collections that have evictions to come; see `overfull`
@@ -67,6 +70,8 @@ use waybill_protocol::{
     ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, Position, Recipient, SessionId, Timestamp,
 };
 
+pub(crate) const REFILLS_ENDED: &[u8] = b"A";
+pub(crate) const KEPT_RANGES: [&[u8]; 2] = [b"K", b"L"];
 pub(crate) const CHANGES: [&[u8]; 2] = [b"C", b"D"];
 pub(crate) const CHANGE_HISTORY: &[u8] = b"D";
 pub(crate) const DEPARTED: &[u8] = b"D\0";
@@ -306,6 +311,14 @@ pub(crate) fn kept(collection: CollectionId, generation: IndexId) -> Vec<u8> {
 
 pub(crate) fn outbound(collection: CollectionId, id: MoveId) -> Vec<u8> {
     [b"n".as_slice(), &collection.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn kept_range(collection: CollectionId, id: MoveId) -> Vec<u8> {
+    [KEPT_RANGES[0], &collection.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn copied_moves(collection: CollectionId) -> Vec<u8> {
+    [REFILLS_ENDED, &collection.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn feed(Recipient { group, group_incarnation }: Recipient) -> Vec<u8> {

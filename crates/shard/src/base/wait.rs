@@ -71,7 +71,7 @@ pub(crate) struct Progress {
     /// Of a migration's batch, counting its departures.
     pub(crate) documents_done: usize,
     pub(crate) surveyed: Option<Box<Surveyed>>,
-    /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
+    /// When a write outside a transaction first met a lock, a decision began to wait for its turn, or a recipient for its members.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
 }

@@ -144,6 +144,10 @@ impl Data {
         &self.sweeps
     }
 
+    pub(crate) fn resume_sweeps(&mut self, id: CollectionId) {
+        self.sweeps.insert(id);
+    }
+
     pub(crate) fn overfull(&self) -> &Overfull {
         &self.overfull
     }

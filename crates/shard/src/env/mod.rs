@@ -8,7 +8,7 @@ pub(crate) mod budget;
 pub(crate) mod config;
 pub(crate) mod status;
 
-use waybill_protocol::{Effort, GroupId, Now, PeerClocks, Term, Timestamp};
+use waybill_protocol::{Effort, GroupId, Instant, Now, PeerClocks, Term, Timestamp};
 
 use crate::admission::Admission;
 use crate::env::config::ShardConfig;
@@ -33,6 +33,7 @@ pub(crate) struct Env {
     /// See `txn::reserve`.
     room_bytes: u64,
     claim_result_room_bytes: u64,
+    level_at: Option<Instant>,
 }
 
 impl Env {
@@ -51,6 +52,7 @@ impl Env {
             spare_bytes: u64::MAX,
             room_bytes: u64::MAX,
             claim_result_room_bytes: 0,
+            level_at: None,
             config,
         }
     }
@@ -103,6 +105,11 @@ impl Env {
         self.claim_result_room_bytes
     }
 
+    /// See `Shard::set_level_at`.
+    pub(crate) fn level_at(&self) -> Option<Instant> {
+        self.level_at
+    }
+
     /// They are for operators, and no decision reads them.
     pub(crate) fn counters_mut(&mut self) -> &mut ShardCounters {
         &mut self.counters
@@ -142,6 +149,10 @@ impl Env {
 
     pub(crate) fn set_room_for_claim_results(&mut self, room_bytes: u64) {
         self.claim_result_room_bytes = room_bytes;
+    }
+
+    pub(crate) fn set_level_at(&mut self, level_at: Instant) {
+        self.level_at = Some(level_at);
     }
 
     /// For `$currentDate` and `$$NOW`.

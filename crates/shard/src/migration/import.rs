@@ -94,10 +94,8 @@ impl Migrations {
         if sequence == inbound.migration_batches {
             if env.disk_full() {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
-            } else if !env.admits_step(Background::Import, log.store_lag()) || !held.compile(false, &WorkMeter::start())
-            {
-                return Err(Wait::Until(env.now().instant + RETRY_PAUSE).into());
             }
+            await_room(env, log, &held)?;
             let bytes_before = size(data).bytes;
             let stored = self.store_migration_batch(
                 env,
@@ -164,7 +162,7 @@ impl Migrations {
     }
 
     /// Safe to repeat, as it is by a second copy of the request. With no `prefetcher` it waits for the disk.
-    fn import_document(
+    pub(super) fn import_document(
         &mut self,
         env: &mut Env,
         log: &mut Log,
@@ -214,6 +212,12 @@ impl Migrations {
             Ok(())
         }
     }
+}
+
+/// For a batch of documents.
+pub(super) fn await_room(env: &mut Env, log: &Log, held: &CollectionState) -> Result<(), Wait> {
+    let has_room = env.admits_step(Background::Import, log.store_lag()) && held.compile(false, &WorkMeter::start());
+    has_room.then_some(()).ok_or(Wait::Until(env.now().instant + RETRY_PAUSE))
 }
 
 fn change_inbound(

@@ -13,9 +13,11 @@ mod export;
 mod feeding;
 pub(crate) mod handover;
 pub(crate) mod import;
+mod kept;
 mod meter;
 mod observer;
 mod outbound;
+pub(crate) mod refill;
 pub(crate) mod survey;
 mod sweep;
 mod throttle;
@@ -39,6 +41,7 @@ use crate::data::walk::{Limits, Stretch, Walk};
 use crate::env::Env;
 use crate::log::Log;
 use crate::migration::enrolment::Enrolment;
+use crate::migration::kept::KeptRanges;
 use crate::migration::meter::Meter;
 use crate::migration::outbound::{Outbound, Outbounds};
 use crate::migration::throttle::Throttle;
@@ -55,6 +58,7 @@ const DISK_PAUSE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Migrations {
     outbound: Outbounds,
+    kept: KeptRanges,
     sweep_due: Instant,
     primary_since: Instant,
     sent: Meter,
@@ -68,6 +72,7 @@ impl Migrations {
     pub(crate) fn load(store: &dyn Store, now: Instant) -> Result<Self, StoreError> {
         Ok(Self {
             outbound: Outbound::load_all(store, now)?,
+            kept: KeptRanges::load(store)?,
             sweep_due: now,
             primary_since: now,
             sent: Meter::default(),
@@ -80,6 +85,10 @@ impl Migrations {
 
     pub(crate) fn enrolment(&self) -> &Enrolment {
         &self.enrolment
+    }
+
+    pub(crate) fn kept(&mut self) -> &mut KeptRanges {
+        &mut self.kept
     }
 
     pub(crate) fn usage(&self, env: &Env, data: &Data, scheduler: &Scheduler, from: CollectionId, limit: u16) -> Usage {

@@ -42,6 +42,7 @@ impl Migrations {
         scheduler: &mut Scheduler,
         store: &dyn Store,
     ) -> Result<(), StoreError> {
+        self.kept.review(env, log, data);
         if self.poll_timeout(data).is_none_or(|due| env.now().instant < due) {
             return Ok(());
         }
@@ -57,7 +58,8 @@ impl Migrations {
             }
             data.take_sweep(id);
             let Some(collection) = data.collections().live(id).cloned() else { continue };
-            let Some(sweep) = collection.orphan_ranges.sweeps.first() else { continue };
+            let mut sweeps = collection.orphan_ranges.sweeps.iter().enumerate();
+            let Some((place, sweep)) = sweeps.find(|(_, it)| !self.kept.contains(id, &it.keys)) else { continue };
             env.config().activity.begin("deleting orphans", Some(collection.clone()), None);
             let next = self.sweep_step(env, log, data, txns, scheduler, store, &collection, sweep);
             env.config().activity.end();
@@ -75,7 +77,7 @@ impl Migrations {
             let (time, next) = (log.tick(env), next.map(|rest| Sweep { rest, ..sweep.clone() }));
             // They take turns, so that a small range need not wait for a large one before it can come back.
             data.change_orphan_ranges(env, log, id, |orphan_ranges| {
-                orphan_ranges.sweeps.remove(0);
+                orphan_ranges.sweeps.remove(place);
                 orphan_ranges.sweeps.extend(next);
                 orphan_ranges.tidy_since = time;
             });

@@ -21,7 +21,7 @@ use crate::jobs::Jobs;
 use crate::jobs::index_build::PAUSE_MAX;
 use crate::log::Log;
 use crate::log::safety::Safety;
-use crate::migration::Migrations;
+use crate::migration::{Migrations, refill};
 use crate::txn::replaced::admits_more_matches;
 use crate::txn::{Transactions, Waiters};
 
@@ -285,6 +285,7 @@ pub(super) fn redefine(
     let stores_promotions = VersionGate::INDEX_PROMOTIONS.is_open_at(version::of_group(log.view(store))?);
     log.observe(definition.placed_at);
     if definition.dropped {
+        refill::forget_copied(log, store, id)?;
         definition.indexes.clear();
         definition.global_indexes.clear();
     }

@@ -1,8 +1,7 @@
 //! Serving the steps of a migration, and those that pass this group's records to another.
 
 use waybill_protocol::{
-    ClaimReplica, Collection, Placement, Records, RecordsRequest, Reply, Step, Tally, Timestamp, Transfer, Transferred,
-    request,
+    ClaimReplica, Collection, Keeping, Placement, Records, RecordsRequest, Reply, Transfer, Transferred, request,
 };
 use waybill_storage::Store;
 
@@ -15,7 +14,7 @@ use crate::ledger::claim_replicas::{self, CLAIMS_PER_ROW};
 use crate::ledger::{Ledger, kept, outcomes};
 use crate::log::Log;
 use crate::log::safety::Safety;
-use crate::migration::{self, Migrations, handover, import, survey};
+use crate::migration::{self, Migrations, handover, import, refill, survey};
 use crate::schedule::Scheduler;
 use crate::serve::{define, sessions};
 use crate::txn::{Transactions, Waiters};
@@ -38,7 +37,9 @@ pub(super) fn transfer(
             migrations.offer_range(env, log, data, *migration_attempt, keys, *mover, *recipient)?
         }
         Transfer::Receive(request::Receive { migration_attempt, keys }) => {
-            Transferred::Receiving(import::receive(env, log, data, *migration_attempt, keys)?)
+            let received = import::receive(env, log, data, *migration_attempt, keys)?;
+            migrations.kept().make_way(log, data, migration_attempt.collection, keys);
+            Transferred::Receiving(received)
         }
         Transfer::CheckIndexes(request::CheckIndexes { migration_attempt }) => {
             Transferred::Ready(migration::migrating(data, *migration_attempt)?.has_built_indexes()?)
@@ -75,13 +76,35 @@ pub(super) fn transfer(
             migrations.prolong_pause(env, *step, *lease)?;
             return Ok((Reply::Transferred(Transferred::Ready(true)), Safety::Now));
         }
-        Transfer::HandOver(request::HandOver { step, next, floor, size }) => {
-            match hand_over(
-                env, log, data, ledger, txns, scheduler, migrations, jobs, store, *step, next, *floor, *size,
-            )? {
+        Transfer::HandOver(request)
+        | Transfer::Keeping(Keeping::HandOverAndKeep(request::HandOverAndKeep(request))) => {
+            let keeps = matches!(transfer, Transfer::Keeping(_));
+            match hand_over(env, log, data, ledger, txns, scheduler, migrations, jobs, store, request, keeps)? {
                 Some(placement) => return Ok((Reply::Placement(Box::new(placement)), Safety::Logged)),
                 None => Transferred::Ready(false),
             }
+        }
+        Transfer::Keeping(Keeping::NoteCopied(request::NoteCopied(migration_attempt))) => {
+            Transferred::Arrival(refill::note_copied(env, log, data, store, *migration_attempt, progress)?)
+        }
+        Transfer::Keeping(Keeping::ListKept(_)) => Transferred::Kept(migrations.kept().list()),
+        Transfer::Keeping(Keeping::CheckArrival(request::CheckArrival(range))) => {
+            Transferred::Arrival(refill::check_arrival(env, log, data, store, *range, progress)?)
+        }
+        Transfer::Keeping(Keeping::ReadKept(request::ReadKept { range, resume })) => {
+            migrations.kept().read(env, log, data, scheduler, store, *range, resume.as_ref())?
+        }
+        Transfer::Keeping(Keeping::ReleaseKept(request::ReleaseKept(range))) => {
+            migrations.kept().release(log, data, *range);
+            return Ok((Reply::Done, Safety::Logged));
+        }
+        Transfer::Keeping(Keeping::Refill(request)) => {
+            migrations.refill(env, log, data, txns, store, request, progress)?;
+            return Ok((Reply::Done, Safety::Logged));
+        }
+        Transfer::Keeping(Keeping::EndRefills(request::EndRefills(through))) => {
+            refill::end_refills(log, store, *through)?;
+            return Ok((Reply::Done, Safety::Logged));
         }
         Transfer::Survey(survey) => migrations.survey(env, log, data, scheduler, store, survey, progress)?,
         Transfer::ListByKey(request::ListByKey { collection, last_took, resume }) => {
@@ -103,12 +126,13 @@ pub(super) fn serve_records(
     ledger: &mut Ledger,
     txns: &Transactions,
     scheduler: &Scheduler,
-    migrations: &Migrations,
+    migrations: &mut Migrations,
     store: &dyn Store,
     request: &RecordsRequest,
 ) -> Result<(Reply, Safety)> {
     let answer = match request {
         RecordsRequest::Close(request::Close { await_readers }) => {
+            migrations.kept().release_all(log, data);
             Records::Closed(migrations.close(env, log, data, txns, scheduler, *await_readers))
         }
         RecordsRequest::ListLedger(request::ListLedger { resume }) => {
@@ -157,19 +181,20 @@ fn hand_over(
     migrations: &mut Migrations,
     jobs: &mut Jobs,
     store: &dyn Store,
-    step: Step,
-    next: &Collection,
-    floor: Timestamp,
-    size: Tally,
+    &request::HandOver { step, ref next, floor, size }: &request::HandOver,
+    keeps: bool,
 ) -> Result<Option<Placement>> {
     // Once it has been removed, nobody could learn of the choice.
     data.check_not_closed()?;
     let Some(handover) = migrations.begin_handover(env, log, data, txns, store, step, next)? else { return Ok(None) };
     // Above every read that was served here, and every copy that the recipient has written.
     log.observe(floor.max(txns.leases().latest_lost_in(next.id)));
-    let (mut next, time) = (next.clone(), log.tick(env));
+    let (mut next, time) = (Collection::clone(next), log.tick(env));
     next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
     define::redefine(env, log, data, txns, waiters, migrations, jobs, store, next.clone())?;
+    if keeps {
+        handover.keep(log, migrations.kept(), step.migration_attempt.of, time);
+    }
     handover::end_handover(env, log, data, ledger, handover, size);
     Ok(Some(define::placement(log, next)))
 }

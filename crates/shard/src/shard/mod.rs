@@ -112,6 +112,11 @@ impl Shard {
         self.env.set_room_for_claim_results(room_bytes);
     }
 
+    /// Every member has all that was majority-committed before then. Until this is called, none ever lags.
+    pub fn set_level_at(&mut self, level_at: Instant) {
+        self.env.set_level_at(level_at);
+    }
+
     pub fn handle_message(
         &mut self,
         store: &dyn Store,

@@ -116,9 +116,11 @@ impl World {
                     (None, (migration_attempt.number > 0).then_some(Path::MoveResumed))
                 }
                 Transfer::Pause(_) => (Some(Stage::Pause), None),
-                Transfer::HandOver(request::HandOver { ref next, .. }) => {
-                    (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
-                }
+                Transfer::HandOver(request::HandOver { ref next, .. })
+                | Transfer::Keeping(request::Keeping::HandOverAndKeep(request::HandOverAndKeep(request::HandOver {
+                    ref next,
+                    ..
+                }))) => (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce)),
                 _ => (None, None),
             },
             RouterMessage::Request { request: Request::Records(request), .. } => match request {

@@ -7,8 +7,8 @@ use futures::future::{OptionFuture, join};
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Instant, MigrationAttempt, MigrationBatch, Placement, Recipient, Step, Tally, Timestamp,
-    request,
+    Arrival, Backlog, CollectionId, Instant, MigrationAttempt, MigrationBatch, Placement, Recipient, Step, Tally,
+    Timestamp, VersionGate, request,
 };
 
 use crate::commit::HoldPoint;
@@ -51,6 +51,8 @@ struct Carrier<'a> {
     last_took: Duration,
     /// For how long it lets another move keep the turn.
     turn_max: Duration,
+    /// Whether the donor is to keep the range. It does unless a key zone forbids that, or every member of the recipient has it.
+    keeps: bool,
 }
 
 /// With what is left after it, and the rest that a busy donor asks for.
@@ -101,6 +103,7 @@ impl Ddl {
             return Err(Cause::new(Code::ShardNotFound, "one of the move's groups has been formed again"));
         }
         self.pass_on_held_attempts(donor, recipient).await?;
+        let may_stay = entry.check_zones(&Move { recipient: donor, ..current.clone() }, &groups).is_ok();
         let carrier = Carrier {
             worker: self,
             namespace: &entry.namespace,
@@ -114,6 +117,7 @@ impl Ddl {
             is_beside_traffic: false,
             last_took: Duration::ZERO,
             turn_max: FIRST_TURN_MAX,
+            keeps: may_stay && VersionGate::KEPT_RANGES.is_open_at(self.cluster_version().await?),
         };
         carrier.run().await
     }
@@ -135,6 +139,10 @@ impl Carrier<'_> {
                 self.catch_up().await?;
                 self.worker.sleep((due.max(self.now()) - self.now()).min(SPACING_PAUSE)).await;
             }
+        }
+        if self.keeps {
+            let copied = request::NoteCopied(self.step.migration_attempt);
+            self.keeps = self.worker.transfer(self.current.recipient, copied).await? != Arrival::InAllMembers;
         }
         let (copied_at, mut lease, mut respite) = (self.now(), FIRST_LEASE, LEASE_MAX);
         let (mut persists, mut was_left) = (false, usize::MAX);
@@ -256,7 +264,11 @@ impl Carrier<'_> {
             if left == 0 {
                 let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
                 let handover = request::HandOver { step, next, floor, size };
-                if let Some(placement) = worker.transfer(donor, handover).await? {
+                let chosen = match self.keeps {
+                    true => worker.transfer(donor, request::HandOverAndKeep(handover)).await?,
+                    false => worker.transfer(donor, handover).await?,
+                };
+                if let Some(placement) = chosen {
                     return Ok(Tried::HandedOver(placement));
                 }
             }

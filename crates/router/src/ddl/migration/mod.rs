@@ -5,6 +5,7 @@
 
 mod carry;
 mod holdings;
+mod kept;
 mod moves;
 mod precedence;
 mod settings;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use futures::future::join_all;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage};
-use waybill_protocol::{Collection, CollectionRef, GroupId, Install, MoveId, Ownership, Timestamp, request};
+use waybill_protocol::{Collection, CollectionRef, GroupId, Install, request};
 
 use super::FENCED_VERSION;
 use crate::ddl::Ddl;
@@ -39,7 +39,7 @@ impl Ddl {
         let entries = self.read_entries_at(None, in_use).await?;
         let entries: BTreeMap<_, _> = entries.iter().map(|entry| (entry.id_in_groups(), entry)).collect();
         for entry in entries.values().filter(|it| it.is_served() && it.layout.groups().contains(&group)) {
-            self.report_forgotten_arrival(group, entry, versions.contains_key(&entry.id)).await?;
+            self.await_forgotten_donors(group, entry, versions.contains_key(&entry.id)).await?;
         }
         for (id, version) in versions {
             let held = CollectionRef { id, version };
@@ -52,31 +52,8 @@ impl Ddl {
                 },
             }
         }
-        self.write_off(group, true).await
-    }
-
-    /// The donor has cleared its copies, so only an operator can put them back. A definition that has reached the group since the
-    /// vouching hides the difference.
-    async fn report_forgotten_arrival(
-        &self,
-        group: GroupId,
-        entry: &CollectionEntry,
-        is_held: bool,
-    ) -> Result<(), Cause> {
-        if entry.moves.last == MoveId::default() {
-            return Ok(());
-        }
-        let held = if is_held { self.definition_in(group, entry.id).await?.ownership } else { Ownership::default() };
-        let listed = Ownership { starts: entry.layout.owners(), ..Ownership::default() };
-        let owns = |by: &Ownership, key: &[u8]| by.owner(key, Timestamp::MAX) == Some(group);
-        if held.starts.iter().chain(&listed.starts).any(|(key, _)| owns(&listed, key) && !owns(&held, key)) {
-            tracing::error!(
-                group = GroupEntry::name_of(group),
-                namespace = entry.namespace,
-                "a group that was vouched for had forgotten receiving a range, and may lack all of it: put it back from a backup"
-            );
-        }
-        Ok(())
+        self.write_off(group, true).await?;
+        self.refill(group).await
     }
 
     /// A catalog that was vouched for may lack a collection that nobody dropped, whose documents are then only put out of reach.

@@ -5,6 +5,7 @@
 //!
 //! Any router may do it, several at once, and from any point. The catalog notes that it has been done.
 
+mod arrivals;
 mod catalog;
 mod creations;
 mod group;
