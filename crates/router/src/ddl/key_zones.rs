@@ -75,13 +75,13 @@ impl Operation {
                     return Err(Cause::new(Code::ConflictingOperationInProgress, message));
                 }
                 let next = change(route.entry())?;
-                if worker.store_without_moves(route.entry(), &next).await? {
-                    if let Some(zone) = &zone
-                        && !worker.keep_a_group_in(zone).await.map_err(unfinished)?
-                    {
-                        worker.withdraw_zone_range(&next, &min, &max).await.map_err(unfinished)?;
-                        return Err(no_such_zone(zone));
+                let is_stored = match &zone {
+                    Some(zone) => {
+                        worker.store_in_zone(zone, route.entry(), &next).await?.ok_or_else(|| no_such_zone(zone))?
                     }
+                    None => worker.store_without_moves(route.entry(), &next).await?,
+                };
+                if is_stored {
                     worker.tell_rules(&next).await.map_err(unfinished)?;
                     // Writers post to a global index until it has been removed.
                     return Builder { worker, namespace }.review(&[]).await.map(drop).map_err(unfinished);
@@ -138,6 +138,7 @@ impl Ddl {
                 self.leave_if_other_stays(*id, staying.id, &in_zone, leave.clone()).await?;
             } else {
                 let is_unused = async {
+                    self.settle_zone_intents(zone).await?;
                     let Some(user) = self.list_entries(None).await?.into_iter().find(uses_it) else { return Ok(true) };
                     let message = format!("{name} is the last group in zone {zone}, which {} uses", user.namespace);
                     Err(Cause::new(Code::ZoneStillInUse, message))
@@ -145,27 +146,6 @@ impl Ddl {
                 self.leave_if(*id, &in_zone, leave.clone(), is_unused).await?;
             }
         }
-    }
-
-    /// For a range that has been stored. If the zone has a group, whoever would take out its last will see that range.
-    async fn keep_a_group_in(&self, zone: &str) -> Result<bool, Cause> {
-        while let Some(group) = self.load_groups().await?.iter().find(|group| group.key_zones.contains(zone)) {
-            if Self::of(&self.with_reserve()).rely_on(group.id, &rawdoc! { "key_zones": zone }).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// It follows the collection through a rename.
-    async fn withdraw_zone_range(&self, stored: &CollectionEntry, min: &Document, max: &Document) -> Result<(), Cause> {
-        while let Some(route) = self.load_same(stored).await? {
-            let next = route.entry().with_zone_range(min, max, None)?;
-            if self.store_without_moves(route.entry(), &next).await? {
-                return self.tell_rules(&next).await;
-            }
-        }
-        Ok(())
     }
 
     pub(super) async fn count_key_zones(&self, group: &GroupEntry) -> Result<(), Cause> {

@@ -33,6 +33,7 @@ mod unique;
 mod version;
 mod views;
 mod vouching;
+mod zone_intents;
 
 use std::sync::Mutex;
 

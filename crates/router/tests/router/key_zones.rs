@@ -72,6 +72,24 @@ fn a_zone_gets_a_range_or_loses_its_last_group_but_never_both() {
     }
 }
 
+#[test]
+fn that_holds_wherever_the_router_that_gives_the_range_dies() {
+    let leave = async |client: Client| client.begin().await?.remove_group_from_key_zone("g0", "eu").await;
+    for (before, after) in (0..16).flat_map(|before| (0..8).map(move |after| (before, after))) {
+        let mut cluster = with_zones(&[("g0", "eu")], None);
+        on(&mut cluster, async |it| it.create_collection(PARCELS).await);
+        cluster.start(0, async |client| give_site(&mut client.begin().await?, 0, "eu").await);
+        cluster.pass(before);
+        cluster.paused = Some(0);
+        let has_left = cluster.run(1, leave).is_ok();
+        cluster.paused = None;
+        cluster.pass(after);
+        cluster.kill_router(0);
+        on(&mut cluster, async |it| it.add_group_to_key_zone("g0", "eu").await);
+        assert_eq!(cluster.run(2, leave).is_ok(), has_left, "after {before} and {after} steps");
+    }
+}
+
 /// g0 is in both zones, and has a parcel of each. Gives the number of events that are left once it has been removed.
 fn history_of_dropped_parcels(others: &[(&'static str, &'static str)], zones: &[&'static str]) -> Result<usize, Code> {
     let mut cluster = with_zones(&[("g0", "eu"), ("g0", "hot")], Some(Duration::from_millis(100)));
