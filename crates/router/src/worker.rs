@@ -189,6 +189,7 @@ impl Worker {
         self.forget_dropped_if_due();
         self.publish_expired_if_due();
         self.renew_copies_if_due();
+        self.adopt_late_removal_if_any();
         self.spread_primaries();
         self.tend_claim_replicas();
         self.send_reports_if_any();

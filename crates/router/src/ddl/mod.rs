@@ -88,6 +88,7 @@ enum Chore {
     ForgetDropped,
     RenewViewHolders,
     RenewCopies,
+    AdoptRemoval,
     Reconcile(GroupId),
     BuildIndexes(CollectionId),
     SettleProvisional(CollectionId),

@@ -5,6 +5,7 @@
 //! while, do no harm. A round starts as many moves as the groups have room for, and the end of any starts the next round.
 
 mod key_zones;
+mod strays;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +63,8 @@ struct Memory {
     measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
     /// What the groups held of a collection with key zones, when a survey last found it even.
     surveyed: BTreeMap<CollectionId, key_zones::Sizes>,
+    /// Each collection with no entry that has been looked into, and how many groups were listed then.
+    strays: BTreeSet<(CollectionId, usize)>,
 }
 
 /// The balancer's loop, and what it remembers from one round to the next.
@@ -158,6 +161,7 @@ impl Rounds {
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
         self.tell_laggards(&census);
+        self.adopt_strays(&census);
         for donor in census.holdings.sweepers() {
             let release = async move |worker: &Balancer| worker.release_arrived(donor).await.map(drop);
             worker.start_chore(Chore::ReleaseArrived(donor), release);

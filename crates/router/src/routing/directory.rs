@@ -44,13 +44,18 @@ impl Directory {
         self.has_had_key_zones.fetch_or(has_any, Ordering::Relaxed);
     }
 
-    /// Of those that have not been removed.
+    /// One that this router has seen removed, and that was not when it was last listed.
+    pub(crate) fn forgotten_removal(&self) -> Option<GroupId> {
+        let removed = lock(&self.removed).clone();
+        let entries = lock(&self.entries);
+        removed.into_iter().find(|group| entries.get(group).is_some_and(|it| it.standing != Standing::Removed))
+    }
+
+    /// A removed one is given as closing, since the catalog has forgotten its ledger too.
     fn first_not_among(&self, listed: &[GroupEntry]) -> Option<GroupEntry> {
-        let group = self
-            .groups()
-            .into_iter()
-            .find(|&group| !self.is_removed(group) && listed.iter().all(|it| it.id != group))?;
-        lock(&self.entries).get(&group).cloned()
+        let known = lock(&self.entries).values().find(|known| listed.iter().all(|it| it.id != known.id)).cloned()?;
+        let standing = if self.is_removed(known.id) { Standing::Closing } else { known.standing };
+        Some(GroupEntry { standing, ..known })
     }
 
     fn has_all(&self, groups: &[GroupId]) -> bool {

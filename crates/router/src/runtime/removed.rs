@@ -5,8 +5,8 @@
 
 use waybill_document::Code;
 use waybill_protocol::{
-    ClusterRequest, CommitRequest, DefinitionRequest, Failure, GlobalRequest, GroupId, LedgerRequest, Occupancy,
-    Placement, Reply, Request, SessionPage, Term, Timestamp, TransactionId, request,
+    ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, Failure, GlobalRequest, GroupId, LedgerRequest,
+    Occupancy, Placement, Reply, Request, SessionPage, Term, Timestamp, TransactionId, request,
 };
 
 use crate::error::Cause;
@@ -80,6 +80,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
             Ok(Reply::Placement(Box::new(Placement { collection, sessions_complete_from: Timestamp::ZERO })))
         }
         Request::Definition(DefinitionRequest::Probe(_)) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
+        Request::Definition(DefinitionRequest::LastCollection(_)) => Ok(Reply::LastCollection(CollectionId::default())),
         Request::Ledger(LedgerRequest::ListReceipts(_)) => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
         Request::Ledger(LedgerRequest::ListSessions(_)) => Ok(Reply::Sessions(SessionPage {
             sessions: Vec::new(),

@@ -430,3 +430,92 @@ fn a_forgotten_group_is_missed_though_no_range_names_it() {
         assert_eq!(status_or_code(&mut cluster, 1, id(1)), expected);
     }
 }
+
+fn balanced(groups: u32) -> Cluster {
+    Cluster::with_balancer(groups, Some(std::time::Duration::from_millis(100)))
+}
+
+fn put_in(cluster: &mut Cluster, namespace: &'static str, group: &'static str, id: i32) {
+    let work = async move |client: Client| {
+        client.begin().await?.create_collection(namespace).await?;
+        client.begin().await?.move_range(namespace, RangeChoice::Everything, group).await?;
+        client.begin().await?.write(namespace, vec![insert(rawdoc! { "_id": id })], true).await
+    };
+    cluster.run(0, work).unwrap();
+}
+
+#[test]
+fn a_forgotten_removal_keeps_no_other_collection_from_being_made() {
+    let mut cluster = balanced(2);
+    put_in(&mut cluster, STOCK, "g1", 0);
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        drop_stock(cluster);
+        cluster.remove_wholly("g1");
+        cluster.pass(5000);
+    });
+    cluster.pass(5000);
+    put_in(&mut cluster, "yard.new", "g0", 1);
+    let change = async |client: Client| {
+        client.begin().await?.rename_collection("yard.new", "yard.newer", false).await?;
+        client.begin().await?.shard_collection("yard.newer", bytes(rawdoc! { "_id": 1 }), false).await
+    };
+    cluster.run(2, change).unwrap();
+    assert_eq!(count_of(&mut cluster, "yard.newer"), 1);
+}
+
+#[test]
+fn a_collection_that_left_a_removed_group_is_found_to_have_been_replaced() {
+    let mut cluster = balanced(2);
+    put_in(&mut cluster, STOCK, "g1", 0);
+    forgetting(&mut cluster, CATALOG, |cluster| {
+        cluster.remove_wholly("g1");
+        put_in(cluster, "freight.next", "g0", 1);
+        cluster.run(0, async |it| it.begin().await?.rename_collection("freight.next", STOCK, true).await).unwrap();
+        cluster.pass(5000);
+    });
+    cluster.pass(5000);
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [1]);
+}
+
+#[test]
+fn a_group_that_is_listed_again_late_still_gives_back_its_collections() {
+    for is_remembered in [true, false] {
+        let mut cluster = balanced(1);
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            cluster.add_group(1);
+            put_in(cluster, STOCK, "g1", 0);
+            cluster.awake = Some(1);
+        });
+        (1..3).for_each(|router| cluster.restart_router(router));
+        cluster.pass(3000);
+        (!is_remembered).then(|| cluster.restart_router(0));
+        cluster.awake = None;
+        if !is_remembered {
+            cluster.run(1, async |it| it.begin().await?.add_group("g1", vec!["g1".into()]).await).unwrap();
+        }
+        cluster.pass(20_000);
+        assert_eq!(ids(&mut cluster, 2, rawdoc! {}), [0], "remembered: {is_remembered}");
+    }
+}
+
+#[test]
+fn a_removed_group_does_not_stay_listed_by_a_router_that_missed_its_removal() {
+    for first in [0, 2] {
+        let mut cluster = balanced(1);
+        let groups = async |it: Client| it.begin().await?.list_groups().await;
+        forgetting(&mut cluster, CATALOG, |cluster| {
+            cluster.add_group(1);
+            cluster.run(2, groups).unwrap();
+            cluster.paused = Some(2);
+            cluster.remove_wholly("g1");
+            cluster.lose_primary(G1);
+            cluster.awake = Some(first);
+            cluster.paused = (first == 0).then_some(2);
+        });
+        cluster.pass(3000);
+        (cluster.awake, cluster.paused) = (None, None);
+        cluster.run(2, groups).unwrap();
+        cluster.pass(20_000);
+        assert_eq!(cluster.run(2, groups).unwrap().len(), 1, "router {first} was first");
+    }
+}

@@ -25,7 +25,7 @@ impl Ddl {
             unlisted.remove(&listed.id);
             let may_be_behind = versions.iter().any(|(group, held)| match held.get(&listed.id) {
                 Some(&version) => version > listed.version,
-                None => listed.layout.groups().contains(group),
+                None => self.would_know_of_drop(*group, &listed),
             });
             if may_be_behind {
                 outcome = outcome.and(self.catch_up(&listed, &groups).await);
@@ -36,7 +36,7 @@ impl Ddl {
     }
 
     /// The catalog may have forgotten a removal that this router knows of. Such a group had given everything away.
-    async fn groups_that_remain(&self) -> Result<Vec<GroupId>, Cause> {
+    pub(super) async fn groups_that_remain(&self) -> Result<Vec<GroupId>, Cause> {
         let listed = self.load_groups().await?;
         Ok(listed.iter().map(|group| group.id).filter(|&group| !self.directory().is_removed(group)).collect())
     }
@@ -122,8 +122,13 @@ impl Ddl {
     pub(super) async fn has_dropped(&self, group: GroupId, entry: &CollectionEntry) -> Result<bool, Cause> {
         let first = CollectionRef { id: entry.id, version: 1 };
         Ok(entry.stage != Stage::Provisional
-            && entry.layout.groups().contains(&group)
+            && self.would_know_of_drop(group, entry)
             && self.probe(group, first, false, self.floor()).await? == Occupancy::Dropped)
+    }
+
+    /// A removed owner may have given its part to any group.
+    fn would_know_of_drop(&self, group: GroupId, entry: &CollectionEntry) -> bool {
+        entry.layout.groups().into_iter().any(|owner| owner == group || self.directory().is_removed(owner))
     }
 
     /// False if `entry` has changed.

@@ -34,6 +34,16 @@ impl Ddl {
         self.adopt_unlisted(&heard, ids).await
     }
 
+    /// For one that a group owns and no entry lists. That group may have been listed again only after the catalog was reconciled.
+    pub(crate) async fn adopt_stray(&self, id: CollectionId) -> Result<(), Cause> {
+        let groups = self.groups_that_remain().await?;
+        // That puts out of reach any collection whose drop a group has forgotten.
+        for &group in [GroupId::CATALOG].iter().chain(&groups) {
+            self.reconcile(group).await?;
+        }
+        self.adopt_unlisted(&groups, vec![id]).await.map(drop)
+    }
+
     /// Whether any of them was adopted. Of two that had one name, the later gets it.
     pub(super) async fn adopt_unlisted(&self, groups: &[GroupId], mut ids: Vec<CollectionId>) -> Result<bool, Cause> {
         ids.sort_unstable();

@@ -82,6 +82,8 @@ impl Ddl {
 
     /// The first note of an era stands, so that all routers go by one time.
     async fn reconcile_in(&self, group: GroupId, term: Term) -> Result<Reconciliation, Cause> {
+        // This router may know of a group that the catalog has forgotten, as the one that left the note did not.
+        self.load_groups().await?;
         let id = format!("reconciled.{}", GroupEntry::name_of(group));
         loop {
             let found = self.read_catalog(Counters, rawdoc! { "_id": id.as_str() }).await?;

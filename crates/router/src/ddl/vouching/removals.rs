@@ -7,7 +7,8 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Standing, SystemCollection};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, CollectionRef, GroupId, Occupancy};
 
-use crate::ddl::Ddl;
+use super::RETRY_PAUSE;
+use crate::ddl::{Chore, Ddl};
 use crate::error::Cause;
 use crate::replays::{OUTCOMES, UNKNOWN_LEDGER};
 
@@ -27,6 +28,20 @@ impl Ddl {
             }
         }
         Ok(())
+    }
+
+    /// A router that missed a removal may list the group again after the catalog has been reconciled.
+    pub(crate) fn adopt_late_removal_if_any(&self) {
+        if self.may_catalog_have_forgotten()
+            && self.reconciliation_of(GroupId::CATALOG).is_some()
+            && let Some(group) = self.directory().forgotten_removal()
+        {
+            self.start_chore(Chore::AdoptRemoval, async move |worker| {
+                let adopted = worker.adopt_removal(group).await;
+                worker.sleep(RETRY_PAUSE).await;
+                adopted.and(worker.load_groups().await.map(drop))
+            });
+        }
     }
 
     /// For a group that is listed, though this router has seen it removed.
