@@ -21,6 +21,8 @@ use crate::{CollectionEntry, Layout, RangeChoice, Stage};
 
 /// A read from before the oldest past move fails, so each is kept for as long as groups keep versions for a cursor.
 const PAST_KEPT_FOR: Duration = Duration::from_secs(48 * 60 * 60);
+/// Cluster time follows the fastest clock, so a longer gap between two moves may be a jump, and counts only as this.
+const GAP_COUNTED_MAX: Duration = Duration::from_secs(60 * 60);
 /// Groups are told of them all, and the entry must fit in one document. With short keys, this is over 10,000 moves.
 const PAST_BYTES_MAX: usize = 1 << 20;
 const PAST_OVERHEAD_BYTES: usize = 60;
@@ -97,10 +99,12 @@ impl Moves {
 
     /// Lets the oldest past moves go, and gives the time of the latest of those.
     fn forget_past(&mut self, now: Timestamp) -> Option<Timestamp> {
-        let mut bytes = 0;
+        let (mut bytes, mut age, mut later) = (0, Duration::ZERO, now);
         let is_kept = |moved: &&PastMove| {
             bytes += PAST_OVERHEAD_BYTES + moved.keys.start.len() + moved.keys.end.as_ref().map_or(0, |end| end.len());
-            bytes <= PAST_BYTES_MAX && moved.time >= now.before(PAST_KEPT_FOR)
+            let gap = std::mem::replace(&mut later, moved.time).seconds().saturating_sub(moved.time.seconds());
+            age += Duration::from_secs(gap.into()).min(GAP_COUNTED_MAX);
+            bytes <= PAST_BYTES_MAX && age < PAST_KEPT_FOR
         };
         let kept = self.past.iter().rev().take_while(is_kept).count().max(PAST_MOVES_MIN);
         self.past.drain(..self.past.len().saturating_sub(kept)).next_back().map(|moved| moved.time)
@@ -423,6 +427,13 @@ mod tests {
         assert_eq!(left_of(10_000, 60), 48 * 60);
         assert_eq!(left_of(10_000, 3600), PAST_MOVES_MIN);
         assert_eq!(left_of(50_000, 1), PAST_BYTES_MAX / PAST_OVERHEAD_BYTES);
+    }
+
+    #[test]
+    fn a_jump_of_the_clock_does_not_age_them() {
+        let moved = |second| PastMove { keys: KeySpan::default(), from: GroupId(0), time: Timestamp::new(second, 0) };
+        let mut moves = Moves { past: (1..1000).chain([1_000_000]).map(moved).collect(), ..Moves::default() };
+        assert_eq!(moves.forget_past(Timestamp::new(1_000_000, 0)), None);
     }
 
     #[test]
