@@ -5,8 +5,8 @@ The transaction is that of large_transaction_deposes_its_primary, in a group of 
 
 Promise broken: P38, that large requests depose no primary (docs/guarantees.md); a variation of that fixed bug.
 
-Cause: where the kernel shares processors out by session, a node's thread gets a fiftieth of one. The watchdog took a thread that had gained under 10 ms in 0.3 s
-for stopped, and did not repeat its heartbeats (server/src/node/pulse.rs).
+Cause: where the kernel shares processors out by session, a node's thread gets a fiftieth of one. A turn then outlasts the five seconds for which the watchdog
+repeats heartbeats (server/src/node/pulse.rs), or the watchdog waits for links that a starved thread holds (`lock_links` in watchdog.rs).
 
 With CONTROL=1 the scans are of 1 MB.
 """
