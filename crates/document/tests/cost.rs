@@ -604,3 +604,12 @@ fn a_long_array_is_sorted_and_searched_within_the_budget_where_letters_contract(
         measured(|| update()?.apply(&document, &Filter::parse(&filter)?, &context)).unwrap();
     }
 }
+
+#[test]
+fn records_are_sorted_without_reading_the_texts_that_follow_their_first_difference() {
+    let japanese = Collation::parse(&raw(&doc! { "locale": "ja" })).unwrap().unwrap();
+    let reviews = Vec::from_iter((0..1000).map(|it| doc! { "stars": it * 7919 % 1000, "text": "あ漢字".repeat(150) }));
+    let sorted = doc! { "$sortArray": { "input": "$a", "sortBy": 1 } };
+    let filter = japanese.attach(&raw(&doc! { "$expr": { "$isArray": [vec![sorted; 8]] } }));
+    assert_eq!(measured(|| Filter::parse(&filter)?.matches(&raw(&doc! { "a": reviews }))), Ok(true));
+}

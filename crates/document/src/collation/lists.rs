@@ -7,6 +7,8 @@ use crate::{key, value::Value};
 const KEYED_LENGTH_MIN: usize = 16;
 /// A larger list is within the budget only if it is nearly in order already, and its keys would add to the cost.
 const KEYED_BYTES_MAX: usize = 3 << 19;
+/// A comparison ends at the first field that differs, so the rest of a longer record may never be read.
+const WHOLE_KEY_BYTES_MAX: usize = 96;
 const ITEM_BYTES: usize = 4;
 
 /// Equal items keep their order.
@@ -15,7 +17,8 @@ pub(crate) fn sort_list<T>(items: &mut [T], value_of: impl Fn(&T) -> Value<'_>) 
     if items.len() >= KEYED_LENGTH_MIN && (1..=KEYED_BYTES_MAX).contains(&bytes) {
         items.sort_by_cached_key(|item| {
             let value = value_of(item);
-            (value.kind.rank(), value.is_collatable().then(|| key::of(value)))
+            let deciding = if value.bytes.len() <= WHOLE_KEY_BYTES_MAX { value } else { first_leaf(value) };
+            (value.kind.rank(), deciding.is_collatable().then(|| key::of(deciding)))
         });
     }
     sparing(bytes, || items.sort_by(|a, b| value_of(a).compare(value_of(b))));
@@ -38,6 +41,11 @@ pub(crate) fn find_in_list<T>(items: &[T], value_of: impl Fn(&T) -> Value<'_>, s
 pub(crate) fn sort_distinct<T>(items: &mut Vec<T>, value_of: impl Fn(&T) -> Value<'_>) {
     sort_list(items, &value_of);
     sparing(contractible_bytes(items, &value_of), || items.dedup_by(|a, b| value_of(a).equals(value_of(b))));
+}
+
+fn first_leaf(value: Value) -> Value {
+    let first = value.is_container().then(|| value.elements().next()).flatten();
+    first.map_or(value, |first| first_leaf(first.value))
 }
 
 /// The list's size, or zero if no letters contract under the current collation.
