@@ -117,7 +117,8 @@ impl Operation {
                 Some(route)
                     if create
                         && route.entry().creator.is_some_and(|it| Some(it) != self.transaction_id())
-                        && rarely(|| self.worker.is_unused(route.entry())).await? =>
+                        // Streams show one that is not announced when it is confirmed, which must come first.
+                        && (!route.entry().is_announced || rarely(|| self.worker.is_unused(route.entry())).await?) =>
                 {
                     Box::pin(self.worker.await_creator(&route, self.session)).await?;
                 }
