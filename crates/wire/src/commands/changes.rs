@@ -44,6 +44,9 @@ pub(super) async fn watch(
         return Err(Error::new(Code::InvalidOptions, "a change stream may only have read concern majority").into());
     }
     operation.check_reads_the_present("a change stream")?;
+    if !matches!(start, StreamStart::Now) {
+        operation.await_groups_to_resume().await?;
+    }
     if watched.name == namespace && operation.describe_view(namespace).await?.is_some() {
         let message = format!("{namespace} is a view, and cannot be watched");
         return Err(Error::new(Code::CommandNotSupportedOnView, message).into());

@@ -5,6 +5,8 @@ mod output;
 mod source;
 mod stream;
 
+use std::time::Duration;
+
 use waybill_document::Code;
 use waybill_protocol::{ChangeHistory, Document, Position, Rule, Timestamp};
 
@@ -15,6 +17,10 @@ use super::results::Results;
 use crate::changes::{ChangeSettings, Merge, Part, Presentation, ResumeToken, Watched, history_lost};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
+
+/// As long as other drivers look for a router that is well, by default.
+const RESUMPTION_PATIENCE: Duration = Duration::from_secs(30);
+const RESUMPTION_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub enum StreamStart {
@@ -44,6 +50,18 @@ impl Operation {
             let token = self.first_token(start).await?;
             let stream = ChangeStream::new(watched, token, vouchings, presentation, output);
             self.first_batch(namespace, Results::of_changes(stream), batching).await
+        })
+    }
+
+    /// A driver resumes only once. One that polls does not know that this router is cut off, and may have no other.
+    pub async fn await_groups_to_resume(&mut self) -> Result<()> {
+        let worker = self.worker.clone();
+        perform!(self, async {
+            let until = worker.now().instant + RESUMPTION_PATIENCE;
+            while worker.is_cut_off() && worker.now().instant < until {
+                worker.sleep(RESUMPTION_PAUSE).await;
+            }
+            Ok(())
         })
     }
 
