@@ -32,8 +32,9 @@ def reason(case, layout, answer, peer):
             return "a shard key cannot be an array"
         if expected == {"error": 11000} and upsert_made_twins(command, answer):
             return "_id is unique only within a group, unless it is the shard key"
-    if "metaField" in case.get("options", {}).get("timeseries", {}) and stages and "$match" in stages[0]:
-        in_order = {path: value if '"$' in dumps(value) else with_fields_sorted(value) for path, value in stages[0]["$match"].items()}
+    if (meta := case.get("options", {}).get("timeseries", {}).get("metaField")) and stages and "$match" in stages[0]:
+        is_sorted = lambda path, value: path.split(".")[0] == meta and '"$' not in dumps(value)
+        in_order = {path: with_fields_sorted(value) if is_sorted(path, value) else value for path, value in stages[0]["$match"].items()}
         if would_agree({**command, "pipeline": [{"$match": in_order}, *stages[1:]]}):
             return "MongoDB sorts the names in a stored metaField, but not in a filter, which then misses what its own program wrote"
     if layout.indexed and answer == {"error": 171} and mentions("k"):
