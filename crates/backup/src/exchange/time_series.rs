@@ -8,7 +8,7 @@ use waybill_document::{Code, field};
 
 use super::load::{copy, drop_unlisted_indexes, shard};
 use crate::client::{Client, code_of, may_pass};
-use crate::definition::{Definition, LIFETIME, NAMESPACE_EXISTS, change, count_in, without};
+use crate::definition::{Definition, LIFETIME, NAMESPACE_EXISTS, UNAUTHORIZED, change, count_in, without};
 
 /// The server is too old for `$out` to write a time series, or that is sharded, or has renamed its first index.
 const OUT_UNSUPPORTED: [i32; 5] = [85, 86, 166, 17017, 28769];
@@ -59,6 +59,9 @@ fn may_become(old: &Definition, new: &Definition) -> bool {
 
 /// Replaces all the measurements in one step, and then the options, which that keeps. False if the server cannot.
 fn overwrite(client: &mut Client, old: &Definition, new: &Definition, wanted: &Definition) -> Result<bool> {
+    if old.options != new.options && !may_change_options(client, wanted)? {
+        return Ok(false);
+    }
     // The longer one holds meanwhile, so that neither the old measurements nor the new expire early.
     let [old_lifetime, lifetime] = [old, new].map(|it| count_in(&it.options, LIFETIME).unwrap_or(u64::MAX));
     if lifetime > old_lifetime {
@@ -91,6 +94,14 @@ fn overwrite(client: &mut Client, old: &Definition, new: &Definition, wanted: &D
     let mut missing = wanted.secondary_indexes().filter(|index| !held.contains(index));
     missing.try_for_each(|index| wanted.create_index(client, index))?;
     Ok(true)
+}
+
+/// MongoDB's role `readWrite` may not.
+fn may_change_options(client: &mut Client, collection: &Definition) -> Result<bool> {
+    match client.run(&collection.database, &rawdoc! {"collMod": collection.name.as_str()}) {
+        Err(error) if code_of(&error) == Some(UNAUTHORIZED) => Ok(false),
+        outcome => outcome.map(|_| true),
+    }
 }
 
 fn set_lifetime(client: &mut Client, wanted: &Definition) -> Result<()> {
