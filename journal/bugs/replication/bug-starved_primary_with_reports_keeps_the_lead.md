@@ -13,7 +13,7 @@ The script's primary was replaced after 5.6, 8.2 and 8.6 s, at a load of 80. Tha
 
 **Tried and undone.** In e685683a the watchdog did not speak for threads that had waited for a processor over twenty times as long as they had run. The primary was then replaced in 2.4 s.
 But where every member was crowded, large transactions seemed to depose more primaries (`large_transaction_deposes_its_primary_on_two_crowded_cores`), which is worse.
-That was [a wrong guess](../../bug-large_transaction_deposes_its_primary_on_two_crowded_cores.md), but the rule did not ask whether a backup would fare better.
+That was [a wrong guess](../limits/bug-large_transaction_deposes_its_primary_on_two_crowded_cores.md), but the rule did not ask whether a backup would fare better.
 
 **Fix.** The watchdog does not speak for a primary whose threads have waited over thirty times as long as they have run, if every backup that answers waits under 1 ms for a processor.
 That is the share that it always asked of one thread; several starved ones no longer add up to it. Backups already report their waits: 0.1 to 0.4 ms as a rule here, and 3 to 180 ms where all were crowded.
