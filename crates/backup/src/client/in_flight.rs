@@ -41,11 +41,12 @@ impl Client {
             let Err(error) = notes.try_for_each(|(server, name)| self.check_over(target, server, name)) else {
                 return Ok(fs::remove_file(path)?);
             };
-            if code_of(&error) == Some(UNAUTHORIZED) {
-                return Err(
-                    error.context("the target's user needs `clusterMonitor`, to see what its shards are running")
-                );
-            }
+            // Without that right, it is shown no idle connection, not even its own.
+            let listed = self.all(ADMIN, &operations_of(application_name(), rawdoc! {"allUsers": true}));
+            ensure!(
+                !listed.is_err_and(|error| code_of(&error) == Some(UNAUTHORIZED)),
+                "the target's user needs `clusterMonitor`, to see that a stopped run's connections have closed"
+            );
             let reason = format!("{error:#}");
             if reason != last_said {
                 eprintln!(
@@ -61,9 +62,8 @@ impl Client {
     }
 
     fn check_over(&mut self, target: &Target, server: &str, name: &str) -> Result<()> {
-        let all_users = self.may_list_all_operations()?;
         let mut connections =
-            operations_of(name, rawdoc! {"allUsers": all_users, "idleConnections": true, "localOps": true});
+            operations_of(name, rawdoc! {"allUsers": true, "idleConnections": true, "localOps": true});
         connections.append(cstr!("$readPreference"), rawdoc! {"mode": "primaryPreferred"});
         let reply = ask_if_listening(&target.uri, server, &connections);
         if let Some(reply) = reply.with_context(|| format!("cannot ask {server}"))? {
@@ -71,17 +71,9 @@ impl Client {
             ensure!(is_closed, "{server} still has a connection with the appName {name}");
         }
         // A shard carries on with what a router has passed to it.
-        let running = self.all(ADMIN, &operations_of(name, rawdoc! {"allUsers": all_users}))?;
+        let running = self.all(ADMIN, &operations_of(name, rawdoc! {"allUsers": true}))?;
         ensure!(running.is_empty(), "a shard is still running an operation with the appName {name}");
         Ok(())
-    }
-
-    /// Any user may list its own.
-    pub(super) fn may_list_all_operations(&mut self) -> Result<bool> {
-        match self.all(ADMIN, &operations_of(application_name(), rawdoc! {"allUsers": true, "localOps": true})) {
-            Err(error) if code_of(&error) == Some(UNAUTHORIZED) => Ok(false),
-            listed => listed.map(|_| true),
-        }
     }
 
     /// As `run_with_permit`, for a client that may be noting its changes.

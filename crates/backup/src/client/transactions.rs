@@ -26,7 +26,7 @@ impl Client {
         let open = rawdoc! {
             "aggregate": 1,
             "pipeline": [
-                {"$currentOp": {"allUsers": self.may_list_all_operations()?, "idleSessions": true}},
+                {"$currentOp": {"allUsers": true, "idleSessions": true}},
                 {"$match": {"lsid.id": {"$in": ids}, "transaction.parameters.autocommit": false}},
                 {"$limit": 1},
             ],
