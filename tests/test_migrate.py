@@ -233,15 +233,6 @@ def test_the_index_of_a_shard_key_may_be_replaced(migration):
     migration.check()
 
 
-def test_a_hashed_keys_dropped_index_stays_dropped(migration):
-    for name in ("kept", "dropped"):
-        migration.old.client.admin.command("shardCollection", migration.old[name].full_name, key={"plate": "hashed"})
-        migration.old[name].insert_one({"plate": 1})
-    migration.old.dropped.drop_index("plate_hashed")
-    migration.cut_over()
-    migration.check()
-
-
 def test_definitions_that_were_changed_in_the_target_are_put_right(migration):
     migration.old.things.create_index("plate", unique=True)
     migration.old.command("collMod", "things", validator={"plate": {"$gt": 0}})

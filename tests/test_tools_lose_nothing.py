@@ -301,17 +301,6 @@ def test_a_collection_sharded_on_its_ttl_field_is_imported_with_its_ttl(own, cli
     assert state(client) == before
 
 
-def test_an_import_leaves_out_a_hashed_keys_index_only_if_it_was_dropped(own, client, tmp_path):
-    for name in ("kept", "dropped"):
-        client.admin.command("shardCollection", f"shop.{name}", key={"plate": "hashed"})
-        client.shop[name].insert_one({"plate": 1})
-    client.shop.dropped.drop_index("plate_hashed")
-    before = state(client)
-    waybill("export", "--uri", own.uri, "--out", tmp_path)
-    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
-    assert state(client) == before
-
-
 def test_a_renamed_file_goes_to_the_collection_of_its_new_name(own, client, tmp_path):
     client.shop.invoices.insert_one({"_id": "monday"})
     client.shop["é" * 100].insert_one({})

@@ -23,7 +23,7 @@ Earlier checks left these with no script. "Read" means that the verdict rests on
 | A restore that is resumed without its `--part` starts afresh | Only while it is loading, when nothing is in place. It costs time alone. Read. |
 | `migrate`: a collection dropped from the target; a unique index that only the target has; a forgotten `--exclude` | Fixed earlier; `tests/test_migrate.py`. |
 | Twins cannot be migrated to a sharded MongoDB | One of its shards cannot hold two. The cut-over names one, and fails. Read. |
-| Import and migration bring back a hashed key's dropped index | **Fixed:** `test_a_hashed_keys_dropped_index_stays_dropped`. |
+| Import and migration bring back a hashed key's dropped index | True. The index changes no answer. A fix was undone: `copy_in_sharded_mongodb_loses_the_index_of_a_hashed_id`. |
 | A migration brings back a time series' dropped index | Fixed earlier, by `create_without_indexes`. Read. |
 | A write to the target after its digest is not seen | True; the manual forbids using the target then. The changelog claimed more, and is corrected. |
 | An import refuses old duplicates under a shard key's `prepareUnique` | **Fixed** for Waybill, if the user may restore: `test_old_duplicates_of_a_shard_key_pass_its_prepare_unique`. |

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
-use waybill_document::{Code, IndexSpec, MetaField, field};
+use waybill_document::{IndexSpec, MetaField, field};
 use waybill_protocol::RESTORING_OPTION;
 
 use crate::client::{ADMIN, Client, code_of, documents, may_pass};
@@ -256,25 +256,6 @@ impl Definition {
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
     pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
         self.shard(client).and_then(|()| self.drop_secondary_indexes(client))
-    }
-
-    /// Sharding makes an index on the key. That of a hashed key may since have been dropped, so this one may not list it.
-    pub(crate) fn drop_unlisted_key_index(&self, client: &mut Client) -> Result<()> {
-        let is_hashed = |key: &&Document| key.values().any(|kind| kind.as_str() == Some("hashed"));
-        let key = self.shard_key.as_ref().filter(|_| client.is_sharded && !self.indexes.is_empty());
-        let Some(key) = key.filter(is_hashed) else { return Ok(()) };
-        let is_on_key = |index: &&RawDocumentBuf| {
-            index.get_document("key").is_ok_and(|it| Document::try_from(it).is_ok_and(|it| it == *key))
-        };
-        if self.indexes.iter().any(|index| is_on_key(&index)) {
-            return Ok(());
-        }
-        let held = self.look_up(client)?.unwrap_or_default().indexes;
-        match held.iter().find(is_on_key).map(|index| self.drop_index(client, index)) {
-            // Before version 7, MongoDB needs it.
-            Some(Err(error)) if code_of(&error) == Some(Code::CannotDropShardKeyIndex.0) => Ok(()),
-            outcome => outcome.unwrap_or(Ok(())),
-        }
     }
 
     fn drop_secondary_indexes(&self, client: &mut Client) -> Result<()> {

@@ -211,9 +211,6 @@ impl Load<'_> {
             definition.shard_key = late_key;
             is_whole &= loader.attempt(&namespace, "the shard key", shard(client, &definition))?;
         }
-        if is_new && loader.has_dumped_keys {
-            loader.attempt(&namespace, "dropping the shard key's index", definition.drop_unlisted_key_index(client))?;
-        }
         // Indexes come last, so that nothing expires during the load.
         let mut made = Vec::new();
         for index in definition.secondary_indexes() {

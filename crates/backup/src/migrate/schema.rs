@@ -104,7 +104,6 @@ fn align_one(
     wanted.set_zone_ranges(target, zone_ranges)?;
     create_indexes(file, wanted, target)?;
     wanted.shard(target)?;
-    wanted.drop_unlisted_key_index(target)?;
     if !zone_ranges.is_empty() && wanted.shard_key.is_some() && target.is_waybill()? {
         wanted.check_in_zones(target)?;
     }
