@@ -6,6 +6,11 @@
 
 **How it showed.** A cluster shared two cores with ten busy loops. Three transactions of 62 MB raised the term by 4 to 9 in four runs of four, against one run of three on 9fbb3a5f.
 
+**Tried first.** Counting a primary as starved only if each of its waits is also sixteen times its backups'. In one run each, on a machine that was busy besides, the term rose by 3 without that and by 6 with it, so it was not kept.
+No election followed a handover or an early suspicion: the backups timed out. So the weighting of late echoes is not the cause.
+
+**Undone.** Without e685683a's rule that the watchdog does not speak for starved threads, the term rose by 1, 2 and 4 at a load of 80, against 3 to 9 in five runs with it. So it may have made this worse, and is gone, but it was not the cause.
+
 **The trace.** A build logged each long turn by its phases, each gap between the watchdog's looks, and each time that it declined to speak.
 The kernel shares processors out by session, and the whole cluster is one. So a node's thread ran for 1 to 4% of the time, not the fifth that we had assumed, and a commit's 60 ms of work took seconds.
 
@@ -15,7 +20,7 @@ The kernel shares processors out by session, and the whole cluster is one. So a 
 | To send a heartbeat, the watchdog flushed 4 MiB of the entry to each link. That used up its own share, and one look took 0.6 s | It flushes one piece |
 | A sync was timed from the start of the turn that issued it. After a turn of 3.4 s, a sync that was within its allowance looked like a hung disk, and the primary handed over | The event loop says when it really began |
 
-**Wrong guesses.** We took it for a regression of e685683a, by its weighting of echoes, or of b0171531. Undoing the first's rule for starved threads, in 818c7011, cured nothing. The one handover that we traced was not for late answers, and no transaction failed as a suspect.
+**Wrong guesses.** We took it for a regression of e685683a, by its weighting of echoes, or of b0171531. The one handover that we traced was not for late answers, and no transaction failed as a suspect.
 What varies is whatever else runs in the cluster's session or on its cores: the old build passed two runs of four alone, and none of four beside a second cluster.
 
 **Measured**, at a load of 70 to 110 on 32 cores. Before, two runs of four had elections. After, the first seven had none, and we called it fixed; four of the next seven had one or two.
