@@ -98,15 +98,15 @@ impl MetaField {
     fn is_kept_by(&self, stage: &str, operand: Value) -> bool {
         let is_own = |name: &str| path::is_within(name, &self.0);
         let spares = |outputs: Value| outputs.is_document() && !outputs.fields().any(|(name, _)| is_own(name));
-        let only_picks = |value: Value| !value.is_container() && value.kind != Kind::String;
         match stage {
-            "$match" | "$sort" | "$limit" | "$skip" | "$sample" | "$unset" | "$unwind" => true,
+            "$match" | "$sort" | "$limit" | "$skip" | "$sample" | "$unset" | "$unwind" | "$redact" => true,
             "$project" => {
                 operand.is_document() && operand.fields().all(|(name, value)| !is_own(name) || only_picks(value))
             }
             "$addFields" | "$set" => spares(operand),
-            "$setWindowFields" => spares(operand.get("output")),
+            "$setWindowFields" | "$fill" => spares(operand.get("output")),
             "$lookup" | "$graphLookup" => operand.get("as").str().is_some_and(|name| !is_own(name)),
+            "$geoNear" => !["distanceField", "includeLocs"].iter().any(|it| operand.get(it).str().is_some_and(is_own)),
             _ => false,
         }
     }
@@ -226,6 +226,14 @@ impl MetaField {
             (Role::Statement, "u") if value.is_operator() => Role::UpdateOperators,
             _ => Role::Other,
         }
+    }
+}
+
+/// Whether this part of a `$project` computes nothing, so that what it keeps stays in its order.
+fn only_picks(value: Value) -> bool {
+    match value.kind {
+        Kind::Document => !value.is_operator() && value.fields().all(|(_, inner)| only_picks(inner)),
+        kind => !matches!(kind, Kind::Array | Kind::String),
     }
 }
 
