@@ -9,7 +9,7 @@
 **Cause.** Converting in place skipped the check that every new index passes, so two differed only in their names. A restore makes each as a new one, and refused the second.
 
 **Fix.** A conversion passes that check, and gets 85 as in 0.3.0. A new index is also compared with what a running conversion will give.
-And a restore now leaves out an index that repeats another or its name, says so, and exits 1 with every document back. So such a state can cost no documents again.
+And a restore now leaves out an index that repeats another, or the clustered index's name, says so, and exits 1 with every document back. So such a state can cost no documents again.
 
 **Cost.** None.
 

@@ -325,6 +325,13 @@ def test_the_check_finds_what_a_restore_would_refuse(pair, old, tmp_path, change
     assert "shop.things cannot be restored" in said and complaint in said
 
 
+def test_an_index_that_repeats_another_costs_no_documents(pair, old, tmp_path):
+    old.shop.things.insert_one({"a": 1})
+    waybill("backup", "--uri", pair[0].uri, "--out", tmp_path)
+    said = check_altered(tmp_path, "collections", {"indexes": [{"key": {"a": 1}, "name": name} for name in ("one", "two")]})
+    assert "the index two of shop.things is left out" in said and "would bring back every document" in said
+
+
 @pytest.mark.parametrize(
     ("change", "complaint"),
     [({"roles": [{"role": "pilot", "db": "shop"}]}, "roles"), ({"credentials": {}}, "SCRAM"), ({"user": ""}, "name")],

@@ -2,7 +2,7 @@
 //! documents.
 //!
 //! Invariant: no such thing keeps a document from being restored. Each is named, and fails the command in the end.
-//! A later backup has one such excuse: an index that repeats another, or its name. Whatever else is wrong with it refuses it whole.
+//! A later backup has one such excuse: an index that repeats another, or the clustered index's name. Whatever else is wrong with it refuses it whole.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,10 +35,24 @@ impl Omissions {
 
     /// Passes the refusal on, unless that part may be left out.
     pub(super) fn excuse(&self, namespace: &str, part: Omitted, refusal: Error) -> Result<(), Error> {
-        let is_repeat = matches!(refusal.code, Code::IndexOptionsConflict | Code::IndexKeySpecsConflict);
-        if !(self.are_allowed || self.are_repeats_allowed && is_repeat) {
+        if !self.are_allowed {
             return Err(refusal);
         }
+        self.leave_out(namespace, part, &refusal);
+        Ok(())
+    }
+
+    /// As `excuse`, for an index whose name no other in the backup has.
+    pub(super) fn excuse_index(&self, namespace: &str, name: &str, refusal: Error) -> Result<(), Error> {
+        let is_repeat = matches!(refusal.code, Code::IndexOptionsConflict | Code::IndexKeySpecsConflict);
+        if !(self.are_repeats_allowed && is_repeat) {
+            return self.excuse(namespace, Omitted::Index(name.into()), refusal);
+        }
+        self.leave_out(namespace, Omitted::Index(name.into()), &refusal);
+        Ok(())
+    }
+
+    fn leave_out(&self, namespace: &str, part: Omitted, refusal: &Error) {
         let name = match &part {
             Omitted::ShardKey => "the shard key".to_owned(),
             Omitted::Index(name) => format!("the index {name}"),
@@ -46,7 +60,6 @@ impl Omissions {
         if self.parts.lock().insert((namespace.to_owned(), part)) {
             eprintln!("{name} of {namespace} is left out: {}", refusal.message);
         }
-        Ok(())
     }
 
     /// The shard key of `namespace` stays, but refuses the neighbour's documents.

@@ -144,7 +144,7 @@ impl Rules {
             entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;
             shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
         }
-        let mut indexes = Vec::new();
+        let mut indexes = Vec::<IndexSpec>::new();
         // One at a time, as a restore makes them: one command's indexes share a budget of work.
         for index in definition.secondary_indexes() {
             let begin =
@@ -155,9 +155,14 @@ impl Rules {
                     entry = next.with_context(|| format!("its index {} repeats another", spec.name()))?;
                     indexes.push(spec);
                 }
-                Err(refusal) => omissions
-                    .excuse(&definition.namespace(), Omitted::Index(index.get_str("name")?.into()), refusal)
-                    .map_err(plainly)?,
+                Err(refusal) => {
+                    let (namespace, name) = (definition.namespace(), index.get_str("name")?);
+                    let excused = match indexes.iter().any(|it| it.name() == name) {
+                        true => omissions.excuse(&namespace, Omitted::Index(name.into()), refusal),
+                        false => omissions.excuse_index(&namespace, name, refusal),
+                    };
+                    excused.map_err(plainly)?;
+                }
             }
         }
         Ok(Self { namespace: definition.namespace(), shard_key, indexes })
