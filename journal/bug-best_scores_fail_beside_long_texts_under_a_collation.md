@@ -10,7 +10,7 @@
 
 **Fix.** An item of over 96 bytes is keyed only by its first value, and only if that is text. The keys only prepare the order: comparisons still decide it.
 
-**Cost.** Long records that all begin alike are sorted by comparisons alone, so fewer of them fit the budget.
+**Cost.** That rule [had two faults, and was replaced](bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md).
 
 **Rejected.** Trying comparisons first, within a part of the budget: an interrupted sort leaves equal items in any order.
 

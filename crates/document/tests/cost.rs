@@ -613,3 +613,23 @@ fn records_are_sorted_without_reading_the_texts_that_follow_their_first_differen
     let filter = japanese.attach(&raw(&doc! { "$expr": { "$isArray": [vec![sorted; 8]] } }));
     assert_eq!(measured(|| Filter::parse(&filter)?.matches(&raw(&doc! { "a": reviews }))), Ok(true));
 }
+
+#[test]
+fn records_that_begin_alike_are_sorted_within_the_budget_and_ties_keep_their_order() {
+    let spanish = Collation::parse(&raw(&doc! { "locale": "es", "strength": 1 })).unwrap().unwrap();
+    let holds = |test: Document, records: Vec<Document>| {
+        let filter = spanish.attach(&raw(&doc! { "$expr": test }));
+        measured(|| Filter::parse(&filter)?.matches(&raw(&doc! { "a": records })))
+    };
+    let sorted = doc! { "$sortArray": { "input": "$a", "sortBy": 1 } };
+    let id = |it: u32| format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&it.to_le_bytes()));
+    let parcels = (0..4000).map(|it| doc! { "kind": "parcel", "id": id(it), "note": "x".repeat(200) });
+    assert_eq!(holds(doc! { "$isArray": [&sorted] }, parcels.collect()), Ok(true));
+
+    let ties = ["é", "e"].repeat(20).into_iter().map(|it| doc! { "n": 1, "text": it.repeat(60) });
+    let lengths = |input: Document| doc! { "$map": { "input": input, "in": { "$strLenBytes": "$$this.text" } } };
+    assert_eq!(
+        holds(doc! { "$eq": [lengths(sorted), lengths(doc! { "$ifNull": ["$a", 0] })] }, ties.collect()),
+        Ok(true)
+    );
+}
