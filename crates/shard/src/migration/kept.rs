@@ -124,7 +124,8 @@ impl Kept {
     fn is_readable(&self, data: &Data) -> bool {
         data.collections().live(self.range.collection).is_some_and(|held| {
             let ownership = &held.definition.ownership;
-            let starts = ownership.starts.iter().map(|(start, _)| start).filter(|start| self.keys.contains(start));
+            let later = &ownership.starts[ownership.starts.partition_point(|(start, _)| *start < self.keys.start)..];
+            let starts = later.iter().map(|(start, _)| start).take_while(|start| self.keys.contains(start));
             let is_back = |key: &Bytes| ownership.owner(key, Timestamp::MAX) == held.orphan_ranges.group();
             held.definition.shard_key == self.shard_key && !starts.chain([&self.keys.start]).any(is_back)
         })
