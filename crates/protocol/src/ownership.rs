@@ -68,6 +68,13 @@ impl Ownership {
         self.starts.iter().any(|&(_, owner)| owner == group)
     }
 
+    /// As `includes`, for some of the keys.
+    pub fn includes_among(&self, group: GroupId, keys: &KeySpan) -> bool {
+        let later = &self.starts[self.starts.partition_point(|(start, _)| *start <= keys.start)..];
+        let edges = [&keys.start].into_iter().chain(later.iter().map(|(start, _)| start));
+        edges.take_while(|key| keys.contains(key)).any(|key| self.owner(key, Timestamp::MAX) == Some(group))
+    }
+
     /// As `includes`, for an earlier time.
     pub fn included_at(&self, group: GroupId, time: Timestamp) -> bool {
         let moved = self.moves_after(time).iter().flat_map(|moved| moved.keys.end.iter().chain([&moved.keys.start]));

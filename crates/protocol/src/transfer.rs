@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, LiveSession, MoveId, RouterId, SessionId, Tally,
-    Term, Timestamp,
+    CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, KeySpan, LiveSession, MoveId, RouterId,
+    SessionId, Tally, Term, Timestamp,
 };
 
 /// The group that a range moves to. One that has been formed again has nothing of what the old one was sent.
@@ -73,8 +73,13 @@ pub enum Transferred {
     Arrival(Arrival),
     Kept(Vec<KeptRange>),
     KeptPage {
+        /// Those of the whole range.
+        keys: KeySpan,
         #[serde(deserialize_with = "crate::well_formed")]
         documents: Vec<Document>,
+        resume: Option<Bytes>,
+    },
+    Cleared {
         resume: Option<Bytes>,
     },
 }

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{HandOver, pairs};
 use crate::{
-    Arrival, Document, KeptRange, MigrationAttempt, Placement, Reply, Request, Timestamp, Transfer, Transferred,
+    Arrival, Document, KeptRange, KeySpan, MigrationAttempt, Placement, Reply, Request, Timestamp, Transfer,
+    Transferred,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,7 @@ pub enum Keeping {
     ReadKept(ReadKept),
     Refill(Refill),
     EndRefills(EndRefills),
+    ClearForRefill(ClearForRefill),
 }
 
 pairs! {
@@ -30,11 +32,12 @@ pairs! {
     ListKept -> Vec<KeptRange> { Reply::Transferred(Transferred::Kept(it)) => it }
     CheckArrival -> Arrival { Reply::Transferred(Transferred::Arrival(it)) => it }
     ReleaseKept -> () { Reply::Done => () }
-    ReadKept -> (Vec<Document>, Option<Bytes>) {
-        Reply::Transferred(Transferred::KeptPage { documents, resume }) => (documents, resume),
+    ReadKept -> (KeySpan, Vec<Document>, Option<Bytes>) {
+        Reply::Transferred(Transferred::KeptPage { keys, documents, resume }) => (keys, documents, resume),
     }
     Refill -> () { Reply::Done => () }
     EndRefills -> () { Reply::Done => () }
+    ClearForRefill -> Option<Bytes> { Reply::Transferred(Transferred::Cleared { resume }) => resume }
 }
 
 /// Tells the recipient that it has the first pass. Unless all its members do, it logs that, and the donor is to keep the range.
@@ -59,6 +62,14 @@ pub struct ReleaseKept(pub KeptRange);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadKept {
     pub range: KeptRange,
+    pub resume: Option<Bytes>,
+}
+
+/// If the recipient has forgotten the range, it deletes some of what its old disk has there. This must reach the end before any `Refill`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClearForRefill {
+    pub range: KeptRange,
+    pub keys: KeySpan,
     pub resume: Option<Bytes>,
 }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use bson::rawdoc;
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Keeping, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
-use crate::vouching::{forgetting, ids, move_site, put};
+use crate::vouching::{forgetting, ids, index, move_site, put};
 
 /// Site 0 has these, which take several pages.
 const PALLETS: std::ops::Range<i32> = 10..110;
@@ -98,8 +99,7 @@ fn it_gets_the_latest_copy_and_nothing_that_has_moved_on() {
         forgetting(&mut cluster, G1, |cluster| {
             move_past_a_member(cluster, G1);
             move_site(cluster, 0, "g2");
-            let delete = WriteOp::Delete { query: query(rawdoc! { "_id": 0, "site": 0 }), multi: false, image: false };
-            cluster.run(0, async |it| it.write(delete).await).unwrap();
+            delete(cluster, 0);
             comes_back.then(|| move_past_a_member(cluster, G1));
         });
         assert_eq!(ids(&mut cluster, 1, rawdoc! {}), all_ids()[1..]);
@@ -153,15 +153,6 @@ fn nothing_waits_for_the_member() {
 }
 
 #[test]
-fn a_donor_that_forgot_the_ranges_return_counts_it_as_its_own() {
-    let mut cluster = with_pallets();
-    move_past_a_member(&mut cluster, G1);
-    forgetting(&mut cluster, G0, |cluster| move_site(cluster, 0, "g0"));
-    assert!(is_swept(&mut cluster));
-    assert_eq!(count(&mut cluster), all_ids().len());
-}
-
-#[test]
 fn nor_does_the_balancers_status() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_millis(100))).stocked();
     cluster.add_group(1);
@@ -169,4 +160,68 @@ fn nor_does_the_balancers_status() {
     cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
     assert!(!is_swept(&mut cluster));
     assert_eq!(status(&mut cluster).uneven, []);
+}
+
+fn delete(cluster: &mut Cluster, id: i32) {
+    let delete = WriteOp::Delete { query: query(rawdoc! { "_id": id, "site": 0 }), multi: false, image: false };
+    cluster.run(0, async |it| it.write(delete).await).unwrap();
+}
+
+#[test]
+fn a_group_that_forgot_the_ranges_return_shows_none_of_what_it_had_kept() {
+    for is_refilled in [false, true] {
+        let mut cluster = with_pallets();
+        move_past_a_member(&mut cluster, G1);
+        delete(&mut cluster, 0);
+        index(&mut cluster, rawdoc! { "key": { "count": 1 }, "name": "count" }).unwrap();
+        forgetting(&mut cluster, G0, |cluster| match is_refilled {
+            true => move_past_a_member(cluster, G0),
+            false => move_site(cluster, 0, "g0"),
+        });
+        let expected = if is_refilled { all_ids()[1..].to_vec() } else { vec![1, 2] };
+        assert_eq!(ids(&mut cluster, 1, rawdoc! {}), expected);
+        assert_eq!(ids(&mut cluster, 1, rawdoc! { "count": 0 }), expected);
+        assert!(is_swept(&mut cluster));
+        assert_eq!(count(&mut cluster), expected.len());
+    }
+}
+
+fn unique_labels() -> RawDocumentBuf {
+    let labelled = rawdoc! { "label": { "$exists": true } };
+    rawdoc! { "key": { "site": 1, "label": 1 }, "name": "label", "unique": true, "partialFilterExpression": labelled }
+}
+
+#[test]
+fn a_refill_takes_the_place_of_what_the_old_disk_had() {
+    let mut cluster = with_pallets();
+    put(&mut cluster, 0, rawdoc! { "_id": 7, "site": 0, "label": 1 });
+    let made = index(&mut cluster, unique_labels()).unwrap();
+    forgetting(&mut cluster, G0, |cluster| {
+        move_site(cluster, 0, "g1");
+        delete(cluster, 7);
+        put(cluster, 0, rawdoc! { "_id": 8, "site": 0, "label": 1 });
+        move_past_a_member(cluster, G0);
+    });
+    assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 0, "label": 1 }), [8]);
+    assert_eq!(count(&mut cluster), all_ids().len() + 1);
+    cluster.pass(1000);
+    assert_eq!(index(&mut cluster, unique_labels()).unwrap().indexes_before, made.indexes_before + 1);
+}
+
+#[test]
+fn a_later_index_that_cannot_hold_the_range_is_dropped() {
+    let parallel = rawdoc! { "key": { "label": 1, "bays": 1 }, "name": "label" };
+    for (spec, code) in [(unique_labels(), Code::DuplicateKey), (parallel, Code::CannotIndexParallelArrays)] {
+        let mut cluster = with_pallets();
+        put(&mut cluster, 0, rawdoc! { "_id": 7, "site": 0, "label": [1], "bays": [1] });
+        put(&mut cluster, 0, rawdoc! { "_id": 8, "site": 0, "label": 1 });
+        forgetting(&mut cluster, G1, |cluster| {
+            move_past_a_member(cluster, G1);
+            delete(cluster, 7);
+            index(cluster, spec.clone()).unwrap();
+        });
+        assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 0, "label": 1 }), [7, 8]);
+        cluster.pass(1000);
+        assert_eq!(index(&mut cluster, spec).unwrap_err().cause.code, code);
+    }
 }

@@ -35,7 +35,7 @@ pub(crate) fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
 }
 
-fn index(cluster: &mut Cluster, spec: RawDocumentBuf) -> Result<IndexesCreated> {
+pub(crate) fn index(cluster: &mut Cluster, spec: RawDocumentBuf) -> Result<IndexesCreated> {
     cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await)
 }
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{CollectionId, Document, Instant, KeptRange, KeySpan, MoveId, Timestamp, Transferred};
+use waybill_protocol::{Collection, CollectionId, Document, Instant, KeptRange, KeySpan, MoveId, Term, Transferred};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::base::halt::{Result, decode_row};
 use crate::base::keys;
+use crate::base::wait::Wait;
 use crate::data::Data;
 use crate::data::walk::{Limits, Walk};
 use crate::env::Env;
@@ -24,7 +25,8 @@ use crate::schedule::Scheduler;
 /// Sweeping takes room too, so it must begin well before the disks are full.
 const SPARE_BYTES_MIN: u64 = 256 << 20;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
-const PAGE_BYTES_MAX: usize = 1 << 20;
+const SWEEP_PAUSE: Duration = Duration::from_millis(5);
+pub(super) const PAGE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Kept {
@@ -78,7 +80,30 @@ impl KeptRanges {
         self.release_if(log, data, |_, kept| kept.range.collection == collection && kept.keys.meets(keys));
     }
 
-    /// Releases those whose collection has been dropped or sharded, or whose keys are back, and all if there is less room left than they take.
+    /// A group that was vouched for may have forgotten that keys came back, and still have its orphans from before. They
+    /// must be gone before `next` would show them, as they are before any move brings keys back.
+    pub(crate) fn await_forgotten_returns(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        data: &mut Data,
+        next: &Collection,
+    ) -> Result<(), Wait> {
+        let may_have_forgotten = env.term().was_vouched_since(Term(0)) && !next.dropped;
+        let Some(held) = data.collections().live(next.id).filter(|_| may_have_forgotten).cloned() else {
+            return Ok(());
+        };
+        let sweeps = held.orphan_ranges.sweeps.iter();
+        let returned = Vec::from_iter(sweeps.filter(|sweep| next.ownership.includes_among(env.group(), &sweep.keys)));
+        returned.iter().for_each(|sweep| self.make_way(log, data, next.id, &sweep.keys));
+        // A sweep that has stopped must not keep the whole group from serving.
+        if !returned.is_empty() && data.sweeps().contains(next.id) {
+            return Err(Wait::Until(env.now().instant + SWEEP_PAUSE));
+        }
+        Ok(())
+    }
+
+    /// Releases those whose collection has been dropped or sharded, and all if there is less room left than they take.
     pub(super) fn review(&mut self, env: &Env, log: &mut Log, data: &mut Data) {
         if self.ranges.is_empty() || env.now().instant < self.review_due {
             return;
@@ -115,19 +140,12 @@ impl KeptRanges {
         let stretch = super::stretch(env, log, data, scheduler, store, &walk, limits, |_| true)?;
         let bodies = stretch.documents.into_iter().map(|visit| visit.body);
         let documents = bodies.filter(|body| kept.keys.contains(&held.shard_key_of(body))).collect();
-        Ok(Transferred::KeptPage { documents, resume: stretch.rest.map(Walk::position) })
+        Ok(Transferred::KeptPage { keys: kept.keys.clone(), documents, resume: stretch.rest.map(Walk::position) })
     }
 }
 
 impl Kept {
-    /// A group that was vouched for may have forgotten that some of the keys came back.
     fn is_readable(&self, data: &Data) -> bool {
-        data.collections().live(self.range.collection).is_some_and(|held| {
-            let ownership = &held.definition.ownership;
-            let later = &ownership.starts[ownership.starts.partition_point(|(start, _)| *start < self.keys.start)..];
-            let starts = later.iter().map(|(start, _)| start).take_while(|start| self.keys.contains(start));
-            let is_back = |key: &Bytes| ownership.owner(key, Timestamp::MAX) == held.orphan_ranges.group();
-            held.definition.shard_key == self.shard_key && !starts.chain([&self.keys.start]).any(is_back)
-        })
+        data.collections().live(self.range.collection).is_some_and(|held| held.definition.shard_key == self.shard_key)
     }
 }

@@ -180,6 +180,7 @@ fn install_definition(
         txns.await_leases(env, log, id)?;
         txns.end_locks_in(env, log, waiters, id);
     }
+    migrations.kept().await_forgotten_returns(env, log, data, &collection)?;
     let departed = data.forgotten_departures(env, &collection);
     if !departed.is_empty() {
         // A document that was committed after its sweep would be shown.

@@ -98,6 +98,9 @@ pub(super) fn transfer(
             migrations.kept().release(log, data, *range);
             return Ok((Reply::Done, Safety::Logged));
         }
+        Transfer::Keeping(Keeping::ClearForRefill(request)) => Transferred::Cleared {
+            resume: migrations.clear_for_refill(env, log, data, txns, scheduler, store, request)?,
+        },
         Transfer::Keeping(Keeping::Refill(request)) => {
             migrations.refill(env, log, data, txns, store, request, progress)?;
             return Ok((Reply::Done, Safety::Logged));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use waybill_catalog::{CollectionEntry, GroupEntry};
 use waybill_document::Code;
-use waybill_protocol::{Arrival, GroupId, KeptRange, MoveId, Ownership, Timestamp, VersionGate, request};
+use waybill_protocol::{Arrival, GroupId, KeptRange, KeySpan, MoveId, Ownership, Timestamp, VersionGate, request};
 
 use crate::ddl::Ddl;
 use crate::error::Cause;
@@ -34,11 +34,7 @@ impl Ddl {
                 None => false,
             };
             if !is_kept {
-                tracing::error!(
-                    group = GroupEntry::name_of(group),
-                    namespace = entry.namespace,
-                    "a group that was vouched for had forgotten receiving a range, and may lack all of it: put it back from a backup"
-                );
+                report_lack(group, entry);
             }
         }
         Ok(())
@@ -70,11 +66,20 @@ impl Ddl {
         let Some(route) = self.load_served(listed).await? else { return Ok(()) };
         self.call(group, route.entry().install(), None).await?;
         loop {
-            let (documents, next) = match self.transfer(donor, request::ReadKept { range, resume }).await {
+            let is_first = resume.is_none();
+            let (keys, documents, next) = match self.transfer(donor, request::ReadKept { range, resume }).await {
                 // Another router has finished, or the donor needs the room.
-                Err(cause) if cause.code == Code::Interrupted => break,
+                Err(cause) if cause.code == Code::Interrupted => {
+                    if self.transfer(group, request::CheckArrival(range)).await? == Arrival::Forgotten {
+                        report_lack(group, listed);
+                    }
+                    return self.end_earlier_snapshots(group, listed).await;
+                }
                 page => page?,
             };
+            if is_first {
+                self.clear_for_refill(range, keys).await?;
+            }
             self.transfer(group, request::Refill { range, documents }).await?;
             resume = next;
             if resume.is_none() {
@@ -89,6 +94,14 @@ impl Ddl {
         self.end_earlier_snapshots(group, listed).await
     }
 
+    async fn clear_for_refill(&self, range: KeptRange, keys: KeySpan) -> Result<(), Cause> {
+        let mut clear = request::ClearForRefill { range, keys, resume: None };
+        while let Some(position) = self.transfer(range.recipient.group, clear.clone()).await? {
+            clear.resume = Some(position);
+        }
+        Ok(())
+    }
+
     /// They would find the range empty, since its documents are new versions.
     async fn end_earlier_snapshots(&self, group: GroupId, listed: &CollectionEntry) -> Result<(), Cause> {
         while let Some(route) = self.load_served(listed).await? {
@@ -100,4 +113,12 @@ impl Ddl {
         }
         Ok(())
     }
+}
+
+fn report_lack(group: GroupId, entry: &CollectionEntry) {
+    tracing::error!(
+        group = GroupEntry::name_of(group),
+        namespace = entry.namespace,
+        "a group that was vouched for had forgotten receiving a range, and may lack all of it: put it back from a backup"
+    );
 }

@@ -53,7 +53,18 @@ impl Ddl {
             }
         }
         self.write_off(group, true).await?;
-        self.refill(group).await
+        self.refill(group).await?;
+        // Last, since an index may be unable to hold what a refill brings.
+        for (id, version) in self.versions_in(group).await? {
+            if let Some(listed) =
+                entries.get(&id).filter(|it| !matches!(it.stage, Stage::Provisional | Stage::Dropping | Stage::Dropped))
+                && let Some(route) = self.load_served(listed).await?
+                && version <= route.entry().version
+            {
+                self.reopen_builds(group, route.entry()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A catalog that was vouched for may lack a collection that nobody dropped, whose documents are then only put out of reach.
@@ -70,7 +81,6 @@ impl Ddl {
         if held.dropped || held.version > entry.version {
             return Ok(());
         }
-        self.reopen_builds(group, entry).await?;
         match &entry.stage {
             // It may have chosen already, and must do so again before a write could sway it.
             Stage::Relocating(it) if it.donor == group => self.call(group, entry.offer(it), None).await.map(drop),
