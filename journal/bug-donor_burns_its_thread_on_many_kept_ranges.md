@@ -8,6 +8,6 @@
 
 **Cause.** Ten times a second, each kept range was compared with every start in the collection's ownership.
 
-**Fix.** A binary search finds the starts within it. The script then measures 1%. No cost.
+**Fix.** A binary search finds the starts within it. The script then measures 1%. No cost. The review has since lost that search altogether, because the install that brings keys back now releases the range itself.
 
 **Test.** The script, which measures processor time, and so is run only by the drill.

@@ -225,3 +225,19 @@ fn a_later_index_that_cannot_hold_the_range_is_dropped() {
         assert_eq!(index(&mut cluster, spec).unwrap_err().cause.code, code);
     }
 }
+
+#[test]
+fn a_document_that_a_later_shard_key_refuses_is_left_out() {
+    let mut cluster = Cluster::new(1).stocked();
+    put(&mut cluster, 0, rawdoc! { "_id": 7, "site": [0, 1] });
+    cluster.add_group(1);
+    forgetting(&mut cluster, G1, |cluster| {
+        cluster.leave_a_member_behind(G1);
+        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        delete(cluster, 7);
+        index(cluster, rawdoc! { "key": { "site": 1 }, "name": "site" }).unwrap();
+        let key = bytes(rawdoc! { "site": 1 });
+        cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    });
+    assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
+}

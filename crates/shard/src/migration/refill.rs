@@ -213,7 +213,11 @@ impl Migrations {
         let meter = WorkMeter::start();
         for body in documents.iter().skip(progress.documents_done) {
             let key = held.shard_key_of(body);
-            if came_with(env, &held, *range, &key) {
+            if held.shard_key.as_ref().is_some_and(|pattern| pattern.shard_key(trusted(body)).is_err()) {
+                // A client must have deleted or changed it before the collection could be sharded.
+                let namespace = &held.definition.namespace;
+                tracing::error!(namespace, "a later shard key refuses a document of a forgotten range");
+            } else if came_with(env, &held, *range, &key) {
                 let first = key_of(&held, body)?;
                 fail_indexes_that_refuse(env, log, data, store, &first, body)?;
                 match self.import_document(env, log, data, txns, None, store, first, &key, Some(body), &meter) {
