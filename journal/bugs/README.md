@@ -38,6 +38,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A backup from between a loss and its repair called half of a transaction committed](backups/bug-backup_between_a_loss_and_its_repair_calls_half_committed.md) | 2027-01-09 | fixed |
 | [A backup that followed a copy's restore vouched for a lost transaction](backups/bug-backup_after_a_copys_restore_vouches_for_a_lost_transaction.md) | 2027-01-09 | fixed |
 | [A backup that overlapped a repair called half of a transaction committed](backups/bug-backup_that_overlaps_a_repair_calls_half_committed.md) | 2027-01-09 | fixed |
+| [A backup that overlapped a restore called an absent transaction committed](backups/bug-backup_that_overlaps_a_restore_calls_an_absent_transaction_committed.md) | 2027-01-09 | fixed |
 | [A bad CSV row had the wrong number after blank lines](backups/bug-import_reports_the_wrong_csv_row_after_blank_lines.md) | 2027-01-09 | fixed |
 | [A bad first CSV row lost the whole file](backups/bug-bad_first_csv_row_loses_the_whole_file.md) | 2027-01-09 | fixed |
 | [A broken connection emptied MongoDB's time series](backups/bug-import_drop_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
@@ -45,6 +46,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A copy's restore called a removed group's lost transaction committed](backups/bug-copys_restore_calls_a_removed_groups_lost_transaction_committed.md) | 2027-01-09 | fixed |
 | [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
+| [A damaged base refused a restore that an earlier base could give](backups/bug-damaged_base_refuses_a_restore_that_an_earlier_one_could_give.md) | 2027-01-09 | fixed |
+| [A failed `import --drop` empties MongoDB's time series if its options differ](backups/bug-failed_import_drop_empties_a_time_series_with_other_options.md) | 2027-01-09 | fixed |
 | [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
 | [A failed export looked whole, and replaced a collection with a part](backups/bug-failed_export_through_a_pipe_replaces_a_collection_with_part.md) | 2027-01-09 | fixed |
 | [A failed import's late `$out` emptied a time series in MongoDB](backups/bug-late_overwrite_of_a_failed_import_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
@@ -73,12 +76,15 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A migration to MongoDB never resumed after an index was renamed](backups/bug-migration_to_mongodb_never_resumes_after_an_index_is_renamed.md) | 2027-01-09 | fixed |
 | [A migration's check passed a time series that MongoDB cannot take](backups/bug-check_passes_a_time_series_that_mongodb_cannot_take.md) | 2027-01-09 | fixed |
 | [A part of a restore waited for ever](backups/bug-part_of_a_restore_waits_for_ever_once_the_first_has_finished.md) | 2027-01-09 | fixed |
+| [A partial restore through a router of 0.3.0 made the backup's commits unknown](backups/bug-partial_restore_through_an_old_router_makes_the_backups_commits_unknown.md) | 2027-01-09 | fixed |
 | [A paused part made a finished restore unfinished](backups/bug-paused_part_unfinishes_a_finished_restore.md) | 2027-01-09 | fixed |
 | [A paused router closed a name after a rival restore had finished](backups/bug-paused_router_closes_a_name_after_a_rival_restore.md) | 2027-01-09 | fixed |
+| [A refilled range broke a unique index, and stopped every backup](backups/bug-refilled_range_breaks_a_unique_index_and_stops_every_backup.md) | 2027-01-09 | fixed |
 | [A repair in a restored cluster calls half of a transaction committed](backups/bug-lost_group_restore_in_a_restored_cluster_calls_half_committed.md) | 2027-01-09 | fixed |
 | [A repeated name made an archive unrestorable](backups/bug-repeated_name_makes_an_archive_unrestorable.md) | 2027-01-09 | fixed |
 | [A restore discarded a zone that was set while it made its parts](backups/bug-restore_discards_a_zone_that_was_set_while_it_made_its_parts.md) | 2027-01-09 | fixed |
 | [A restore discarded zones that were set while it loaded](backups/bug-restore_discards_zones_that_were_set_while_it_loaded.md) | 2027-01-09 | fixed |
+| [A restore dropped a collection that it had listed as a view](backups/bug-restore_drops_a_collection_that_it_had_listed_as_a_view.md) | 2027-01-09 | fixed |
 | [A restore killed as it tidied up erased later writes](backups/bug-restore_killed_as_it_tidies_up_erases_later_writes.md) | 2027-01-09 | fixed |
 | [A restore of one collection ended streams with lookups](backups/bug-restore_of_one_collection_ends_streams_with_lookups.md) | 2027-01-09 | fixed |
 | [A restore over another key's zones never finished, and stopped backups](backups/bug-restore_over_another_keys_zones_never_finishes_and_stops_backups.md) | 2027-01-09 | fixed |
@@ -114,6 +120,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import into an empty collection left out the shard key](backups/bug-import_into_an_empty_collection_drops_the_shard_key_silently.md) | 2027-01-09 | fixed |
 | [An import lost a shard key that was on a compound index](backups/bug-import_loses_the_shard_key_of_its_own_export.md) | 2027-01-09 | fixed |
 | [An import made MongoDB's time series ordinary](backups/bug-import_drop_makes_mongodbs_time_series_ordinary.md) | 2027-01-09 | fixed |
+| [An import or a migration brings back a hashed key's dropped index](backups/bug-import_mistakes_another_index_for_that_of_a_hashed_key.md) | 2027-01-09 | fixed |
 | [An import read a point between thousands as a decimal one](backups/bug-import_reads_a_thousands_point_as_a_decimal_one.md) | 2027-01-09 | fixed |
 | [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
 | [An import refused the twins of its own export](backups/bug-import_refuses_the_twins_of_its_own_export.md) | 2027-01-09 | fixed |
@@ -128,6 +135,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import took a collection out of its zones](backups/bug-import_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
 | [An import with `--shard-key` stored a file's repeated `_id`s](backups/bug-import_with_a_shard_key_stores_a_files_repeated_ids.md) | 2027-01-09 | fixed |
 | [An interrupted restore could not carry on after one deletion](backups/bug-interrupted_restore_cannot_carry_on_after_one_deletion.md) | 2027-01-09 | fixed |
+| [Going back to just before a restore left old commits unknown](backups/bug-going_back_to_just_before_a_restore_leaves_old_commits_unknown.md) | 2027-01-09 | fixed |
 | [Long CSV numbers and codes were rounded](backups/bug-import_rounds_long_csv_numbers_and_codes.md) | 2027-01-09 | fixed |
 | [One damaged segment refused restores that did not need it](backups/bug-damaged_segment_refuses_restores_that_do_not_need_it.md) | 2027-01-09 | fixed |
 | [One time series made mongorestore give up on an export](backups/bug-one_time_series_makes_an_export_fail_in_mongorestore.md) | 2027-01-09 | fixed |
@@ -141,6 +149,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Times after a lost segment were offered](backups/bug-list_times_offers_times_after_a_lost_segment.md) | 2027-01-09 | fixed |
 | [With a slow store, the archiver never looked for its base again](backups/bug-archiver_with_a_slow_store_never_looks_again_for_its_base.md) | 2027-01-09 | fixed |
 | [`import --drop` never replaced a time series whose index was renamed](backups/bug-import_drop_never_replaces_mongodbs_time_series_with_a_renamed_index.md) | 2027-01-09 | fixed |
+| [`import --drop` of a time series stopped half way without the right to `collMod`](backups/bug-import_drop_of_a_time_series_stops_half_way_without_the_right_to_collmod.md) | 2027-01-09 | fixed |
+| [`import --drop` replaced collections though a new view was refused](backups/bug-import_drop_replaces_collections_though_a_new_view_is_refused.md) | 2027-01-09 | fixed |
 | [`import --drop` showed every view empty meanwhile](backups/bug-import_drop_shows_every_view_empty_meanwhile.md) | 2027-01-09 | fixed |
 | [`migrate` cannot carry a `prepareUnique` index with duplicates to MongoDB](backups/bug-migration_to_mongodb_never_ends_beside_a_prepared_unique_index.md) | 2027-01-09 | fixed |
 | [`restore --drop` erased half of a transaction, and called it committed](backups/bug-restore_drop_erases_a_commit_and_calls_it_committed.md) | 2027-01-09 | fixed |
@@ -178,11 +188,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
 | [A `$merge` on a unique key waited for the catalog's election](catalog/bug-merge_on_a_unique_key_waits_for_the_catalog.md) | 2027-01-09 | fixed |
 | [A commit in a group that the catalog had forgotten was called aborted](catalog/bug-commit_in_a_group_that_the_catalog_forgot_is_called_aborted.md) | 2027-01-09 | fixed |
+| [A forgotten group's collections stayed out of reach](catalog/bug-forgotten_groups_collections_stay_out_of_reach.md) | 2027-01-09 | fixed |
+| [A forgotten removal hid a collection that had replaced another](catalog/bug-forgotten_removal_hides_a_collection_that_was_replaced.md) | 2027-01-09 | fixed |
+| [A forgotten removal kept any collection from being made](catalog/bug-forgotten_removal_keeps_any_collection_from_being_made.md) | 2027-01-09 | fixed |
 | [A group that was formed again needed the catalog for good](catalog/bug-successor_needs_the_catalog_for_good.md) | 2027-01-09 | fixed |
 | [A large validator that a transaction made stopped every router](catalog/bug-large_validator_made_in_a_transaction_stops_every_router.md) | 2027-01-09 | fixed |
 | [A list of four thousand IDs failed in a Spanish collection](catalog/bug-list_of_four_thousand_ids_fails_in_a_spanish_collection.md) | 2027-01-09 | fixed |
+| [A repair left out a renamed collection, and called its transactions committed](catalog/bug-repair_leaves_out_a_renamed_collection_and_calls_it_committed.md) | 2027-01-09 | fixed |
 | [A router called an uncapped collection capped for good](catalog/bug-router_calls_an_uncapped_collection_capped_for_good.md) | 2027-01-09 | fixed |
 | [A router refused the natural order of a new capped collection](catalog/bug-router_refuses_the_natural_order_of_a_new_capped_collection.md) | 2027-01-09 | fixed |
+| [A router that missed a removal listed the group again](catalog/bug-removed_group_is_listed_again_by_a_router_that_missed_it.md) | 2027-01-09 | fixed |
+| [A sharding beside a conversion left a unique index with duplicates](catalog/bug-sharding_beside_a_conversion_leaves_a_unique_index_with_duplicates.md) | 2027-01-09 | fixed |
 | [An archive lacked the writes to a group that the catalog had forgotten](catalog/bug-archive_lacks_writes_to_a_group_that_the_catalog_forgot.md) | 2027-01-09 | fixed |
 | [An insert was reordered for a time series that had been dropped](catalog/bug-insert_is_reordered_for_a_time_series_that_was_dropped.md) | 2027-01-09 | fixed |
 | [Inserts into a transaction's new collection waited for the catalog](catalog/bug-collection_made_in_a_transaction_waits_for_the_catalog.md) | 2027-01-09 | fixed |
@@ -301,6 +317,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
 | [An insert that timed out left a capped collection past its cap](limits/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | fixed |
+| [An undone upgrade leaves a rule that 0.3.0 cannot parse](limits/bug-undone_upgrade_leaves_a_rule_that_stops_writes_and_backups.md) | 2027-01-09 | open |
 | [An undone upgrade left a capped document that stopped backups](limits/bug-undone_upgrade_leaves_a_capped_document_that_stops_backups.md) | 2027-01-09 | fixed |
 | [An undone upgrade left a polygon that 0.3.0 could not read](limits/bug-undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups.md) | 2027-01-09 | fixed |
 | [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | fixed |
@@ -308,7 +325,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Checking one command's rights froze a router](limits/bug-checking_rights_freezes_a_router.md) | 2027-01-09 | fixed |
 | [Granting roles escaped a database's room for users](limits/bug-granting_roles_escapes_a_databases_room_for_users.md) | 2027-01-09 | fixed |
 | [Large requests waited unevenly](limits/bug-large-requests-wait-unevenly.md) | 2027-01-09 | fixed |
-| [On two crowded cores a large transaction deposes its primary](limits/bug-large_transaction_deposes_its_primary_on_two_crowded_cores.md) | 2027-01-09 | fixed |
+| [On two crowded cores a large transaction deposes its primary](limits/bug-large_transaction_deposes_its_primary_on_two_crowded_cores.md) | 2027-01-09 | open |
 | [One collated string deposed a primary](limits/bug-one_collated_string_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [One large event filled a router's memory](limits/bug-one_large_event_fills_a_routers_memory.md) | 2027-01-09 | fixed |
 | [One polygon stopped every primary](limits/bug-one_polygon_stops_every_primary.md) | 2027-01-09 | fixed |
@@ -383,7 +400,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched catalog reported a retention that the groups did not keep](lost-groups/bug-vouched_catalog_reports_a_retention_that_groups_do_not_keep.md) | 2027-01-09 | fixed |
 | [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | fixed |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
-| [A vouched group lacks a range that it forgot receiving (open)](lost-groups/bug-vouched_recipient_lacks_a_range_that_it_forgot_receiving.md) | 2027-01-09 | open |
+| [A vouched group lacks a range that it forgot receiving](lost-groups/bug-vouched_recipient_lacks_a_range_that_it_forgot_receiving.md) | 2027-01-09 | fixed |
+| [A vouched group showed the stale copies that it had kept](lost-groups/bug-vouched_group_shows_the_stale_copies_that_it_had_kept.md) | 2027-01-09 | fixed |
 | [A vouched group that recorded changes waited for a transaction in doubt](lost-groups/bug-vouched_group_that_records_changes_waits_for_a_transaction_in_doubt.md) | 2027-01-09 | fixed |
 | [A vouched group waited for another, if a sharding was unfinished](lost-groups/bug-vouched_group_serves_nothing_while_another_group_is_down.md) | 2027-01-09 | fixed |
 | [A vouching doubled a range that had moved](lost-groups/bug-vouching_doubles_a_range_that_had_moved.md) | 2027-01-09 | fixed |
@@ -423,15 +441,20 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A reader cut a router off from a group](operations/bug-reader_cuts_a_router_off_from_a_group.md) | 2027-01-05 | fixed |
 | [A stalled change gave a lost group's successor a stale definition](operations/bug-stalled_change_misleads_a_successor.md) | 2027-01-05 | fixed |
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
+| [A closing router attracted new clients](operations/bug-closing_router_attracts_new_clients.md) | 2027-01-09 | fixed |
 | [A cluster never started after a shrink by `--uri`](operations/bug-cluster_never_starts_after_a_shrink_by_uri.md) | 2027-01-09 | fixed |
+| [A cut-off router's handshake fails Java's transactions](operations/bug-cut_off_routers_handshake_fails_javas_transactions.md) | 2027-01-09 | open |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
 | [A dead or slow newcomer kept a slow primary in the lead](operations/bug-newcomer_keeps_a_slow_primary_in_the_lead.md) | 2027-01-09 | fixed |
 | [A failed turning on of logins stranded restarted members](operations/bug-failed_turning_on_of_logins_strands_restarted_members.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
 | [A load-balanced client never left a cut-off router](operations/bug-load_balanced_client_never_leaves_a_cut_off_router.md) | 2027-01-09 | fixed |
+| [A longer drain fails a polling PyMongo in a rolling restart](operations/bug-longer_drain_fails_a_polling_pymongo_in_a_rolling_restart.md) | 2027-01-09 | open |
 | [A mistyped `secrets_dir` stayed saved, and stranded a member](operations/bug-mistyped_secrets_dir_stays_saved_and_strands_a_member.md) | 2027-01-09 | fixed |
 | [A pipeline that was too long was refused only after ten seconds](operations/bug-long_pipeline_is_refused_only_after_its_lookups.md) | 2027-01-09 | fixed |
 | [A quiet router left before a polling driver knew](operations/bug-quiet_router_leaves_before_a_polling_driver_knows.md) | 2027-01-09 | fixed |
+| [A quiet router left while streaming drivers still chose it](operations/bug-quiet_router_leaves_while_streaming_drivers_still_choose_it.md) | 2027-01-09 | fixed |
+| [A quiet router refused a driver that it had never steered](operations/bug-quiet_router_refuses_a_driver_that_it_never_steered.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that could not answer](operations/bug-reload_accepts_a_certificate_that_cannot_answer.md) | 2027-01-09 | fixed |
 | [A reload accepted a certificate that was no member's](operations/bug-reload_accepts_a_certificate_that_is_no_members.md) | 2027-01-09 | fixed |
 | [A restart from another directory left a member stopped](operations/bug-restart_from_another_directory_leaves_a_member_stopped.md) | 2027-01-09 | fixed |
@@ -439,17 +462,23 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A restart stopped the only router that served](operations/bug-restart_stops_the_only_router_that_serves.md) | 2027-01-09 | fixed |
 | [A restart that turned on `tls` left the launcher deaf](operations/bug-restart_that_turns_on_tls_leaves_the_launcher_deaf.md) | 2027-01-09 | fixed |
 | [A restart was refused once a mark had been deleted](operations/bug-restart_is_refused_once_a_mark_has_been_deleted.md) | 2027-01-09 | fixed |
+| [A series that was imported through an old router stopped sorting for good](operations/bug-series_imported_through_an_old_router_stops_sorting_for_good.md) | 2027-01-09 | fixed |
+| [A shard key's index took the clustered index's name, and stopped every backup](operations/bug-shard_keys_index_takes_the_clustered_name_and_stops_every_backup.md) | 2027-01-09 | fixed |
 | [A stale router ended a stream that could resume elsewhere](operations/bug-stale_router_ends_a_stream_that_could_resume_elsewhere.md) | 2027-01-09 | fixed |
 | [A stream that resumed in an outage was not called resumable](operations/bug-stream_that_resumes_in_an_outage_is_not_called_resumable.md) | 2027-01-09 | fixed |
+| [An index that was made unique beside its twin stopped every backup](operations/bug-index_made_unique_beside_its_twin_stops_every_backup.md) | 2027-01-09 | fixed |
 | [Background work failed unseen](operations/bug-background-work-failed-unseen.md) | 2027-01-09 | fixed |
+| [One document under a new text index stopped every backup](operations/bug-one_document_under_a_new_text_index_stops_every_backup.md) | 2027-01-09 | fixed |
 | [One router's `replica_set` spread to the others](operations/bug-replica_set_for_one_router_spreads_to_the_others.md) | 2027-01-09 | fixed |
 | [Statistics left out a capped collection's limits](operations/bug-statistics_leave_out_a_capped_collections_limits.md) | 2027-01-09 | fixed |
 | [The `create` event of a time series could not be replayed](operations/bug-create_event_of_a_time_series_cannot_be_replayed.md) | 2027-01-09 | fixed |
+| [The second router of a rolling restart fails Node's driver if it polls](operations/bug-second_router_of_a_rolling_restart_fails_a_polling_driver.md) | 2027-01-09 | fixed |
 | [`$geoNear` ignored a pair's third number](operations/bug-geo_near_ignores_a_third_number.md) | 2027-01-09 | fixed |
 | [`$top` took a number in its order for a position](operations/bug-top_takes_a_number_for_a_position.md) | 2027-01-09 | fixed |
 | [`cluster start` exited 0 for a process that could not start](operations/bug-cluster_start_exits_0_for_a_node_that_cannot_start.md) | 2027-01-09 | fixed |
 | [`cluster up` ignored settings while the cluster ran](operations/bug-cluster_up_ignores_settings_while_the_cluster_runs.md) | 2027-01-09 | fixed |
 | [`node --check` passed settings that no node starts with](operations/bug-node_check_passes_settings_that_no_node_starts_with.md) | 2027-01-09 | fixed |
+| [`node --check` took a log for the node's mark](operations/bug-check_takes_a_log_for_the_mark.md) | 2027-01-09 | fixed |
 
 ## Queries
 
@@ -498,6 +527,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A `distanceMultiplier` of zero lost the order](queries/bug-zero_distance_multiplier_loses_the_order.md) | 2027-01-09 | fixed |
 | [A `modify` event left out what was turned off](queries/bug-modify_event_leaves_out_what_changed.md) | 2027-01-09 | fixed |
 | [A collated `distinct` was refused well under its limit](queries/bug-collated_distinct_is_refused_well_under_its_limit.md) | 2027-01-09 | fixed |
+| [A copy in a sharded MongoDB lost the index of a hashed `_id`](queries/bug-copy_in_sharded_mongodb_loses_the_index_of_a_hashed_id.md) | 2027-01-09 | fixed |
 | [A cut-off router held a stream for its whole wait](queries/bug-cut_off_router_holds_a_stream_for_its_whole_wait.md) | 2027-01-09 | fixed |
 | [A database's stream missed the documents that were renamed into it](queries/bug-database_stream_misses_documents_renamed_into_it.md) | 2027-01-09 | fixed |
 | [A document that the search excluded had a score](queries/bug-text_score_is_given_to_a_document_that_the_search_excludes.md) | 2027-01-09 | fixed |
@@ -508,15 +538,21 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A join refused its variable where a constant is due](queries/bug-join_refuses_its_variable_where_a_constant_is_due.md) | 2027-01-09 | fixed |
 | [A join takes a malformed stage that uses its variable, until a document comes](queries/bug-join_takes_a_malformed_stage_that_uses_its_variable.md) | 2027-01-09 | fixed |
 | [A line that ended on another did not intersect it](queries/bug-lines_that_touch_do_not_intersect.md) | 2027-01-09 | fixed |
+| [A long list could not be sought in a long array in a Spanish collection](queries/bug-long_list_cannot_be_sought_in_a_long_array_in_a_spanish_collection.md) | 2027-01-09 | fixed |
 | [A measurement without a date passed when validation was bypassed](queries/bug-measurement_without_a_date_passes_with_validation_bypassed.md) | 2027-01-09 | fixed |
+| [A migration to MongoDB copied nothing under a compound index](queries/bug-migration_to_mongodb_copies_nothing_under_a_compound_index.md) | 2027-01-09 | fixed |
 | [A migration to MongoDB copied nothing under a heavy index](queries/bug-migration_to_mongodb_copies_nothing_under_a_heavy_index.md) | 2027-01-09 | fixed |
+| [A migration to MongoDB does not resume without the right to list operations](queries/bug-migration_to_mongodb_waits_for_ever_without_the_right_to_list_operations.md) | 2027-01-09 | fixed |
 | [A migration to MongoDB never resumed after a database changed case](queries/bug-migration_to_mongodb_never_resumes_after_a_database_changes_case.md) | 2027-01-09 | fixed |
 | [A place filter matched any pair in a subdocument](queries/bug-place_filter_matches_any_pair_in_a_subdocument.md) | 2027-01-09 | fixed |
 | [A plain filter failed beside two megabytes of Spanish text](queries/bug-plain_filter_fails_beside_two_megabytes_of_spanish_text.md) | 2027-01-09 | fixed |
 | [A query of a view could not read its scores](queries/bug-query_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
 | [A sample never drew some stretches of fresh documents](queries/bug-sample_never_draws_a_stretch_of_fresh_documents.md) | 2027-01-09 | fixed |
 | [A shard key of `undefined` ended every stream with `updateLookup`](queries/bug-lookup_of_an_undefined_shard_key_ends_a_stream_for_good.md) | 2027-01-09 | fixed |
+| [A short outage ends a polling driver's stream among four routers](queries/bug-short_outage_ends_a_polling_drivers_stream_among_four_routers.md) | 2027-01-09 | open |
+| [A short outage ends a stream behind a load balancer](queries/bug-short_outage_ends_a_polling_drivers_stream.md) | 2027-01-09 | open |
 | [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
+| [A stopped migration's late change to a definition landed in MongoDB](queries/bug-stopped_migrations_late_definitions_land_in_mongodb.md) | 2027-01-09 | fixed |
 | [A stopped migration's late write landed in MongoDB after the cut-over](queries/bug-stopped_migrations_late_write_lands_in_mongodb.md) | 2027-01-09 | fixed |
 | [A stream that resumed inside a split event repeated it](queries/bug-stream_resumed_inside_a_split_event_repeats_it.md) | 2027-01-09 | fixed |
 | [A tailable cursor that was opened empty skipped documents](queries/bug-tailable_cursor_opened_empty_skips_documents_silently.md) | 2027-01-09 | fixed |
@@ -527,8 +563,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
 | [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | fixed |
 | [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
+| [A view that redacted or filled missed its series](queries/bug-view_that_redacts_or_fills_misses_its_series.md) | 2027-01-09 | fixed |
+| [A view's reader missed the series that its owner found](queries/bug-views_reader_misses_the_series_that_its_owner_finds.md) | 2027-01-09 | fixed |
 | [A write failed with the error of an unread cursor](queries/bug-write_fails_with_the_error_of_an_unread_cursor.md) | 2027-01-09 | fixed |
+| [A write in a transaction finished an unrelated pipeline](queries/bug-write_in_a_transaction_finishes_an_unrelated_pipeline.md) | 2027-01-09 | fixed |
 | [An `$out` that timed out left a collection](queries/bug-timed_out_out_leaves_a_collection_behind.md) | 2027-01-09 | fixed |
+| [An array filter that served two fields of a series was left unsorted](queries/bug-series_array_filter_that_serves_two_fields_is_left_unsorted.md) | 2027-01-09 | fixed |
+| [An array of four thousand IDs could not be sorted in a Spanish collection](queries/bug-sorting_an_array_of_four_thousand_ids_fails_in_a_spanish_collection.md) | 2027-01-09 | fixed |
 | [An excluded event's missing image ended a stream](queries/bug-required_image_of_an_excluded_event_ends_a_stream.md) | 2027-01-09 | fixed |
 | [An ordinary filter failed on a long list of decimals](queries/bug-ordinary_filter_fails_on_a_long_list_of_decimals.md) | 2027-01-09 | fixed |
 | [An upgrade swapped the coordinates in a `metaField`](queries/bug-upgrade_swaps_the_coordinates_in_a_meta_field.md) | 2027-01-09 | fixed |
@@ -537,10 +578,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An upsert of a measurement passed a unique index](queries/bug-upsert_of_a_measurement_passes_a_unique_index.md) | 2027-01-09 | fixed |
 | [An upserting `updateMany` never ended under a collation](queries/bug-update_many_with_upsert_never_ends_under_a_collation.md) | 2027-01-09 | fixed |
 | [Dropping an emptied database ended no stream](queries/bug-drop_of_an_emptied_database_invalidates_no_stream.md) | 2027-01-09 | fixed |
+| [Loops over arrays of four thousand IDs failed under a Spanish collation](queries/bug-arrays_of_four_thousand_ids_fail_under_a_spanish_collation.md) | 2027-01-09 | fixed |
 | [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
 | [Parts of a filter on a time series were left unsorted](queries/bug-series_filter_is_left_unsorted_in_two_places.md) | 2027-01-09 | fixed |
+| [Records that began alike could not be sorted under a collation](queries/bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md) | 2027-01-09 | fixed |
+| [Sorting records failed beside long texts under a collation](queries/bug-best_scores_fail_beside_long_texts_under_a_collation.md) | 2027-01-09 | fixed |
 | [Statistics in a union were called a mistake](queries/bug-statistics_in_a_union_are_called_a_mistake.md) | 2027-01-09 | fixed |
 | [Streams showed indexes that nobody made](queries/bug-streams_show_indexes_that_nobody_made.md) | 2027-01-09 | fixed |
+| [Until an upgrade was finalised, a stream showed an insert before its collection](queries/bug-stream_shows_an_insert_before_its_collection_until_finalize.md) | 2027-01-09 | fixed |
 | [With logins, an event's `lsid` was not the driver's](queries/bug-event_names_another_session_than_its_drivers.md) | 2027-01-09 | fixed |
 | [`$merge` applied its results out of order](queries/bug-merge_applies_its_results_out_of_order.md) | 2027-01-09 | fixed |
 | [`$merge` could not insert a name that ends in a dot](queries/bug-merge_cannot_insert_a_name_that_ends_in_a_dot.md) | 2027-01-09 | fixed |
@@ -594,7 +639,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A resync waited for ever on a donor whose disk hung](replication/bug-resync_waits_for_ever_on_a_donor_whose_disk_hangs.md) | 2027-01-09 | fixed |
 | [A slow primary of five kept the lead while one member was down](replication/bug-slow_primary_of_five_keeps_the_lead_while_one_member_is_down.md) | 2027-01-09 | fixed |
 | [A sound disk was wiped after a brief start and a missed change](replication/bug-sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.md) | 2027-01-09 | fixed |
-| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | open |
+| [A starved primary that is running reports keeps the lead for up to 16 s](replication/bug-starved_primary_with_reports_keeps_the_lead.md) | 2027-01-09 | fixed |
 | [After slow commits, an election held other documents for a second](replication/bug-slow_commits_let_an_election_spread_for_a_second.md) | 2027-01-09 | fixed |
 | [After three lost disks, a replacement is told to add the flag that it has](replication/bug-replacement_is_told_to_add_the_flag_that_it_has.md) | 2027-01-09 | fixed |
 | [An old machine and one empty disk stopped a group for good](replication/bug-old_machine_and_an_empty_disk_stop_the_group.md) | 2027-01-09 | fixed |
@@ -643,6 +688,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A look at a commit waits for the catalog](retries/bug-look_at_a_commit_waits_for_the_catalog.md) | 2027-01-09 | fixed |
 | [A member that had been replaced twice never recovered in a group formed again](retries/bug-twice_replaced_member_never_recovers_in_a_group_formed_again.md) | 2027-01-09 | fixed |
 | [A reserved number takes effect twice](retries/bug-reserved_number_takes_effect_twice.md) | 2027-01-09 | fixed |
+| [A router that was restarted twice never steered Java's driver](retries/bug-router_restarted_twice_never_steers_javas_driver.md) | 2027-01-09 | fixed |
 | [A write that was called aborted makes its collection](retries/bug-write_that_was_called_aborted_makes_its_collection.md) | 2027-01-09 | fixed |
 | [The status hid the full disk of a restarted node](retries/bug-status_hides_the_full_disk_of_a_restarted_node.md) | 2027-01-09 | fixed |
 | [The status hid the member that an interrupted replacement needed](retries/bug-status_hides_the_member_that_an_interrupted_replacement_needs.md) | 2027-01-09 | fixed |
@@ -741,10 +787,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A backlog from many clients never drained](sharding/bug-backlog_from_many_clients_never_drains.md) | 2027-01-09 | fixed |
 | [A collated time series could not be sharded by its own fields](sharding/bug-collated_time_series_cannot_be_sharded.md) | 2027-01-09 | fixed |
 | [A collated upsert held up every upsert of its shard key](sharding/bug-collated_upsert_holds_up_every_upsert_of_its_shard_key.md) | 2027-01-09 | fixed |
+| [A donor burnt its thread on many kept ranges](sharding/bug-donor_burns_its_thread_on_many_kept_ranges.md) | 2027-01-09 | fixed |
 | [A drain of many collections took quadratic time](sharding/bug-drain_of_many_collections_takes_quadratic_time.md) | 2027-01-09 | fixed |
 | [A drain rested for a day after one kill](sharding/bug-drain_rests_a_day_after_one_kill.md) | 2027-01-09 | fixed |
 | [A draining router dropped a cursor early](sharding/bug-draining_router_drops_a_cursor_before_its_time.md) | 2027-01-09 | fixed |
 | [A draining router timed out a new connection](sharding/bug-draining_router_times_out_a_new_connection.md) | 2027-01-09 | fixed |
+| [A fast clock failed a young cursor after many moves](sharding/bug-fast_clock_makes_a_young_cursor_fail_after_moves.md) | 2027-01-09 | fixed |
 | [A forgotten removal handed a group's ranges to one that lacked them](sharding/bug-forgotten_removal_hands_a_groups_ranges_to_one_that_lacks_them.md) | 2027-01-09 | fixed |
 | [A move changed which collated twin was read](sharding/bug-move_changes_which_collated_twin_is_read.md) | 2027-01-09 | fixed |
 | [A move changed which twin `$first` met](sharding/bug-move_changes_which_twin_a_group_stage_meets_first.md) | 2027-01-09 | fixed |
@@ -754,8 +802,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A new range can race the removal of its zone's last group](sharding/bug-zone_range_races_the_removal_of_its_last_group.md) | 2027-01-09 | fixed |
 | [A new shard key made two of one collated `_id`](sharding/bug-new_shard_key_makes_two_of_one_collated_id.md) | 2027-01-09 | fixed |
 | [A new shard key waited for a whole move](sharding/bug-new_shard_key_waits_for_a_whole_move.md) | 2027-01-09 | fixed |
+| [A refill brought back a document that the shard key refuses](sharding/bug-refill_brings_back_a_document_that_the_shard_key_refuses.md) | 2027-01-09 | fixed |
 | [A refused sharding left its unique index](sharding/bug-refused_sharding_leaves_its_unique_index.md) | 2027-01-09 | fixed |
 | [A rolling restart ignored a live `drain_s`](sharding/bug-rolling_restart_kills_a_router_within_its_live_drain.md) | 2027-01-09 | fixed |
+| [A router that died left a range in a zone with no group](sharding/bug-router_that_dies_leaves_a_range_in_a_zone_with_no_group.md) | 2027-01-09 | fixed |
 | [Racing removals left a zone with no group](sharding/bug-racing_removals_leave_a_zone_with_no_group.md) | 2027-01-09 | fixed |
 | [Racing upserts by a collated shard key each inserted](sharding/bug-collated_upserts_with_the_shard_key_race.md) | 2027-01-09 | fixed |
 | [Racing upserts by the shard key's subdocument each inserted](sharding/bug-upserts_by_the_shard_keys_subdocument_race.md) | 2027-01-09 | fixed |
@@ -837,8 +887,11 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
 | [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |
+| [A forgotten group's commit was called aborted once the routers had restarted](transactions/bug-forgotten_groups_commit_is_called_aborted_once_routers_restart.md) | 2027-01-09 | fixed |
 | [A new router found no primary to step down](transactions/bug-new_router_finds_no_primary_to_step_down.md) | 2027-01-09 | fixed |
+| [A repair in a restored cluster of one group called half of a transaction committed](transactions/bug-repair_in_a_cluster_of_one_group_calls_half_committed.md) | 2027-01-09 | fixed |
 | [A retried write to config applies twice](transactions/bug-retried_write_to_config_applies_twice.md) | 2027-01-09 | fixed |
+| [A router that is cut off fails Node's transactions](transactions/bug-cut_off_router_fails_nodes_transactions.md) | 2027-01-09 | fixed |
 | [A router that started beside a full catalog committed nothing](transactions/bug-router_started_beside_a_full_catalog_commits_nothing.md) | 2027-01-09 | fixed |
 | [A status did not use a full catalog's reserve](transactions/bug-status_does_not_use_a_full_catalogs_reserve.md) | 2027-01-09 | fixed |
 | [A transaction committed duplicates despite its own unique index](transactions/bug-transaction_commits_duplicates_despite_its_own_unique_index.md) | 2027-01-09 | fixed |
@@ -849,7 +902,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An error among many requests waited for an election](transactions/bug-late-errors-among-many-requests.md) | 2027-01-09 | fixed |
 | [An increment that could not apply would stop every primary](transactions/bug-increment-that-cannot-apply-stops-every-primary.md) | 2027-01-09 | fixed |
 | [An increment with the simple collation never shared](transactions/bug-increment_with_the_simple_collation_never_shares.md) | 2027-01-09 | fixed |
+| [An insert writes over a kept copy that has its `_id`](transactions/bug-insert_writes_over_a_kept_copy_with_its_id.md) | 2027-01-09 | fixed |
 | [An upgrade stopped writes under a long collated list](transactions/bug-upgrade_stops_writes_under_a_long_collated_list.md) | 2027-01-09 | fixed |
 | [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
+| [Transactions' upserts of one `_id` race under the command's collation](transactions/bug-transactions_upserts_of_one_id_race_under_the_commands_collation.md) | 2027-01-09 | fixed |

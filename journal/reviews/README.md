@@ -8,11 +8,13 @@ Checks and hunts, and the tools that they used.
 
 | Page | Date | Status |
 |---|---|---|
+| [A check of the fixes to repairs, migrations, imports and collated lists](check-of-the-fixes-to-repairs-imports-and-samples.md) | 2027-01-09 | record |
 | [A check of the fixes to statuses after a loss, restores, tools and vouching](check-of-the-fixes-to-statuses-and-tools.md) | 2027-01-09 | record |
 | [An independent check of backups, archives, import, migration and upgrades](tools-and-upgrades-after-their-fixes.md) | 2027-01-09 | record |
 | [An independent check of restores, migrations, drains and upgrades](check-of-interrupted-tools.md) | 2027-01-09 | record |
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
+| [An independent check of upgrades, backups, archives and migration](check-of-the-tools-before-the-last-landing.md) | 2027-01-09 | record |
 
 ## Catalog
 
@@ -43,10 +45,12 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [A check of sorted time series, leaving routers, the backlog and recent fixes to queries](check-of-the-fixes-to-series-and-backlogs.md) | 2027-01-09 | record |
 | [A recorded check of the core: changes of size, global indexes, wrong clocks and power cuts](third-check-of-the-core.md) | 2027-01-09 | record |
+| [A recorded check of the core: collections under partitions, mixed transactions, retries and clocks](check-of-the-core-before-the-last-landing.md) | 2027-01-09 | record |
 | [An independent check of the day's last fixes](check-of-the-fixes-to-prices-and-the-launcher.md) | 2027-01-09 | record |
 | [An independent check of the fixes to archives, resumed restores and lost groups](check-of-the-fixes-to-archives-and-restores.md) | 2027-01-09 | record |
 | [An independent check of the fixes to replacements, resyncs and starved primaries](check-of-the-fixes-from-the-walks.md) | 2027-01-09 | record |
 | [An independent check of the second round of fixes](reading-check-of-the-fixes-to-forgotten-groups.md) | 2027-01-09 | record |
+| [Checking four drivers through restarts, and against release 0.3.0](check-of-clients-before-the-last-landing.md) | 2027-01-09 | record |
 | [The seeds that had failed, run again](check-of-the-old-seeds.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 
@@ -71,6 +75,12 @@ Checks and hunts, and the tools that they used.
 | [A check of the fixes to long turns, parked requests, disks and zones](check-of-the-fixes-to-long-turns.md) | 2027-01-09 | record |
 | [A check of the rules for outdated memberships](check-of-the-fixes-to-replaced-machines.md) | 2027-01-09 | record |
 
+## Retries
+
+| Page | Date | Status |
+|---|---|---|
+| [A check of the last fixes to statuses, time series, collated lists, migrations, replacements and drains](check-of-the-last-fixes-to-statuses-series-and-drains.md) | 2027-01-09 | record |
+
 ## Security
 
 | Page | Date | Status |
@@ -82,6 +92,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of key zones](key-zones.md) | 2027-01-08 | record |
+| [An independent check of late fixes to the watchdog, drains, indexes, restores and migration](check-of-the-fixes-to-watchdogs-drains-and-conversions.md) | 2027-01-09 | record |
 
 ## Speed
 

@@ -1,11 +1,0 @@
-# An insert writes over a kept copy that has its `_id`
-
-Found by an independent check of kept ranges, 2027-01-09. Open. Before kept ranges, the whole range was lost.
-
-**How it shows.** A range moves while a member of its recipient is down. The donor then gets a document with the `_id` of one that left, under
-another shard key. If that member is vouched for, the range comes back without the one that left.
-
-**Cause.** `is_taken` in `crates/shard/src/serve/insert.rs` lets an insert write over any orphan, kept or not.
-
-**What is left to try.** No fix has been tried. The insert could take a twin's place while the orphan is kept. That changes ordinary inserts
-after ordinary moves, so it needs the simulator and a check of its own.

@@ -1,0 +1,19 @@
+# Transactions' upserts of one `_id` race under the command's collation
+
+*2027-01-09 · transactions · fixed*
+
+**Open. Found by** an independent check of queries, 2027-01-09. Release 0.3.0 has it too.
+
+**How it showed.** Two transactions upserted `ada` and `ADA` with a caseless collation, in a collection that has none. Both inserted.
+
+**Cause.** Their `_id`s differ as they are stored, so they share no lock. An upsert that goes straight to one group takes no turn, and a turn is only locked, never written.
+
+**What was weighed,** by reading alone. Nothing was built.
+
+| Option | Verdict |
+|---|---|
+| Take the turn in one group too | The second waits, but then searches its old snapshot, and inserts all the same |
+| Write the turn, so that the second conflicts | It needs a row that is no document, with versions, and so a gate |
+| Under the turn, have the group search again at its latest time, and fail the transaction on a match | It looks the most promising. It adds a round to such upserts, and must heed prepared rivals |
+
+**Test.** The script of this name, which is expected to show it.
