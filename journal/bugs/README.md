@@ -383,6 +383,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
+| [A refill loses a unique index to the documents that it replaces](lost-groups/bug-refill_loses_a_unique_index_to_the_documents_that_it_replaces.md) | 2027-01-09 | open |
 | [A repair from an archive in two steps left commits unknown](lost-groups/bug-lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.md) | 2027-01-09 | fixed |
 | [A repair overlooked a second lost group that had been removed](lost-groups/bug-repair_overlooks_a_second_lost_group_that_was_removed.md) | 2027-01-09 | fixed |
 | [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | fixed |
@@ -581,6 +582,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Loops over arrays of four thousand IDs failed under a Spanish collation](queries/bug-arrays_of_four_thousand_ids_fail_under_a_spanish_collation.md) | 2027-01-09 | fixed |
 | [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
 | [Parts of a filter on a time series were left unsorted](queries/bug-series_filter_is_left_unsorted_in_two_places.md) | 2027-01-09 | fixed |
+| [Records of several shapes cannot be sorted under a collation](queries/bug-records_of_several_shapes_cannot_be_sorted_under_a_collation.md) | 2027-01-09 | open |
 | [Records that began alike could not be sorted under a collation](queries/bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md) | 2027-01-09 | fixed |
 | [Sorting records failed beside long texts under a collation](queries/bug-best_scores_fail_beside_long_texts_under_a_collation.md) | 2027-01-09 | fixed |
 | [Statistics in a union were called a mistake](queries/bug-statistics_in_a_union_are_called_a_mistake.md) | 2027-01-09 | fixed |

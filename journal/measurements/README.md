@@ -57,5 +57,6 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | Page | Date | Status |
 |---|---|---|
 | [Hot documents that were slow to clear after a replacement](slow-to-clear-after-a-replacement.md) | 2027-01-08 | record |
+| [What all the fixes since 0.3.0 cost](cost-of-all-the-fixes-since-0-3-0.md) | 2027-01-09 | record |
 | [What the first fixes since 0.3.0 cost](cost-of-the-first-fixes-since-0-3-0.md) | 2027-01-09 | record |
 | [What the fixes to answers and large requests cost](cost-of-the-fixes-to-answers-and-large-requests.md) | 2027-01-09 | record |

@@ -1,0 +1,16 @@
+# Records of several shapes cannot be sorted under a collation
+
+*2027-01-09 · queries · open*
+
+**Found by** the independent check of the last fixes, 2027-01-09. 0.3.0 does not have it.
+
+**How it showed.** Under `es`, `$sortArray` and `$push` with `$sort` got 146 on 4,000 short records with differing field names. Nothing is sorted wrongly.
+
+**Cause.** 85cf386b keys a record by its leading values, without their names. A comparison puts the name first, so the keys leave such a list far from its order, and the comparisons that follow overdraw the budget.
+
+**What was tried.** Three rules for these keys, each of which refused some list that the one before had taken: [the whole item](bug-best_scores_fail_beside_long_texts_under_a_collation.md), [its first value](bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md), and this.
+It stays because the one before could reorder equal records, which is worse. It was found after the server had been frozen for its last checks.
+
+**Left to try.** Key the record itself, cut after that many values, so that names and types count as they do in a comparison.
+
+**Test.** The script.
