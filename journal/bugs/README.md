@@ -401,6 +401,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched catalog reported a retention that the groups did not keep](lost-groups/bug-vouched_catalog_reports_a_retention_that_groups_do_not_keep.md) | 2027-01-09 | fixed |
 | [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | fixed |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
+| [A vouched group deletes the last copies of a range that came back](lost-groups/bug-vouched_group_deletes_the_last_copies_of_a_range_that_came_back.md) | 2027-01-09 | open |
 | [A vouched group lacks a range that it forgot receiving](lost-groups/bug-vouched_recipient_lacks_a_range_that_it_forgot_receiving.md) | 2027-01-09 | fixed |
 | [A vouched group showed the stale copies that it had kept](lost-groups/bug-vouched_group_shows_the_stale_copies_that_it_had_kept.md) | 2027-01-09 | fixed |
 | [A vouched group that recorded changes waited for a transaction in doubt](lost-groups/bug-vouched_group_that_records_changes_waits_for_a_transaction_in_doubt.md) | 2027-01-09 | fixed |
@@ -418,6 +419,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Nothing named the way out of endless unknown outcomes](lost-groups/bug-routers_death_long_after_a_loss_hangs_a_new_transaction.md) | 2027-01-09 | fixed |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
+| [One key that moves back costs a vouched group the whole range](lost-groups/bug-one_key_that_moves_back_costs_a_vouched_group_the_whole_range.md) | 2027-01-09 | open |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Sharding an emptied collection said that writes were given up](lost-groups/bug-sharding_an_emptied_collection_says_writes_were_given_up.md) | 2027-01-09 | fixed |
@@ -564,6 +566,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
 | [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | fixed |
 | [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
+| [A view that adds a constant to its series misses it](queries/bug-view_that_adds_a_constant_to_its_series_misses_it.md) | 2027-01-09 | open |
 | [A view that redacted or filled missed its series](queries/bug-view_that_redacts_or_fills_misses_its_series.md) | 2027-01-09 | fixed |
 | [A view's reader missed the series that its owner found](queries/bug-views_reader_misses_the_series_that_its_owner_finds.md) | 2027-01-09 | fixed |
 | [A write failed with the error of an unread cursor](queries/bug-write_fails_with_the_error_of_an_unread_cursor.md) | 2027-01-09 | fixed |

@@ -28,6 +28,12 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [A check of conversions to unique, capped collections, `$merge` and `$out`](check-of-the-fixes-to-definitions.md) | 2027-01-09 | record |
 
+## Limits
+
+| Page | Date | Status |
+|---|---|---|
+| [A check of the last changes to refills, collated lists, views and tools](check-of-the-last-fixes-to-refills-and-sorts.md) | 2027-01-09 | record |
+
 ## Lost groups
 
 | Page | Date | Status |
@@ -92,6 +98,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of key zones](key-zones.md) | 2027-01-08 | record |
+| [An independent check of kept ranges](check-of-kept-ranges.md) | 2027-01-09 | record |
 | [An independent check of late fixes to the watchdog, drains, indexes, restores and migration](check-of-the-fixes-to-watchdogs-drains-and-conversions.md) | 2027-01-09 | record |
 
 ## Speed

@@ -1,13 +1,13 @@
 """`migrate --cut-over` to a MongoDB that stands alone never begins, if its user may write and administer every database but not list others' operations.
 
 The user has `readWriteAnyDatabase` and `dbAdminAnyDatabase`. The first run copies and follows, and is stopped as the manual says. No connection of its is left.
-The cut-over says "a stopped run's change may still take effect: cannot ask ...: not authorized", and waits for ever. Its advice is for a server that is gone.
+The cut-over cannot ask whether that run has a change on its way, so it exits 1, and names the role `clusterMonitor`.
 With a replica set, the same follows any run that was stopped in the middle of a change, such as an index's build.
 
 Promise broken: P120, that a killed migration resumes. The manual names no such right, and `--check` passes. 0.3.0 cuts over.
 
-Cause: `check_over` (crates/backup/src/client/in_flight.rs) asks `$currentOp` with `allUsers`, which takes the action `inprog`, and `await_earlier_changes` retries
-every error. A user may list its own connections without that.
+Cause: `check_over` (crates/backup/src/client/in_flight.rs) asks `$currentOp` with `allUsers`, which takes the action `inprog`.
+Without that, a user is shown no idle connection.
 
 With CONTROL=1 the user has `clusterMonitor` too.
 """

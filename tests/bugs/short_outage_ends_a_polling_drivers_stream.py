@@ -8,6 +8,8 @@ stream fails so that "its driver goes on through another". It names no break for
 Cause: since 3bbd16e9 a cut-off router fails a stream's `getMore`. A driver resumes once. One that streams has seen `hello` fail, and waits for a router that is well. These know
 nothing of that, so they send their one `aggregate` at once, to a router that is as cut off, and which fails it at once too.
 
+A resumption now waits, which cures the polling driver here. The load-balanced one still ends, since its new connection's `hello` fails.
+
 CONTROL=1 leaves out the pause."""
 import os
 import threading

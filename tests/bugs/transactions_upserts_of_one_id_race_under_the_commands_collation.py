@@ -11,6 +11,7 @@ so a transaction that waits for it, or comes after it, meets no conflict and sti
 
 CONTROL=1 makes that collation the collection's default."""
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,9 +25,12 @@ def finding():
         client = cluster.client()
         accounts = client.shop.create_collection("accounts", collation=CASELESS if os.environ.get("CONTROL") else None)
 
+        has_upserted = threading.Event()
+
         def visit(login, pause):
             def work(session):
                 accounts.update_one({"_id": login}, {"$inc": {"visits": 1}}, upsert=True, collation=CASELESS, session=session)
+                has_upserted.set()
                 time.sleep(pause)
 
             with client.start_session() as session:
@@ -34,7 +38,7 @@ def finding():
 
         with ThreadPoolExecutor(1) as pool:
             first = pool.submit(visit, "ada", 1.5)
-            time.sleep(0.5)
+            assert has_upserted.wait(60)
             visit("ADA", 0)
             first.result()
         found = list(accounts.find({"_id": "ada"}, collation=CASELESS))

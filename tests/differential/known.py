@@ -35,7 +35,7 @@ def reason(case, layout, answer, peer):
     if (meta := case.get("options", {}).get("timeseries", {}).get("metaField")) and stages and "$match" in stages[0]:
         is_sorted = lambda path, value: path.split(".")[0] == meta and '"$' not in dumps(value)
         in_order = {path: with_fields_sorted(value) if is_sorted(path, value) else value for path, value in stages[0]["$match"].items()}
-        if would_agree({**command, "pipeline": [{"$match": in_order}, *stages[1:]]}):
+        if dumps(in_order) != dumps(stages[0]["$match"]) and would_agree({**command, "pipeline": [{"$match": in_order}, *stages[1:]]}):
             return "MongoDB sorts the names in a stored metaField, but not in a filter, which then misses what its own program wrote"
     if layout.indexed and answer == {"error": 171} and mentions("k"):
         return "a compound index cannot hold two arrays, and MongoDB was given no index"
