@@ -789,7 +789,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster remove-group` drained another cluster's group](sharding/bug-remove_group_asks_another_cluster.md) | 2027-01-05 | fixed |
 | [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
 | [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
-| [A backlog from many clients never drained](sharding/bug-backlog_from_many_clients_never_drains.md) | 2027-01-09 | fixed |
+| [A backlog from many clients never drained](sharding/bug-backlog_from_many_clients_never_drains.md) | 2027-01-09 | open |
 | [A collated time series could not be sharded by its own fields](sharding/bug-collated_time_series_cannot_be_sharded.md) | 2027-01-09 | fixed |
 | [A collated upsert held up every upsert of its shard key](sharding/bug-collated_upsert_holds_up_every_upsert_of_its_shard_key.md) | 2027-01-09 | fixed |
 | [A donor burnt its thread on many kept ranges](sharding/bug-donor_burns_its_thread_on_many_kept_ranges.md) | 2027-01-09 | fixed |

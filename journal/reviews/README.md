@@ -57,6 +57,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the fixes to replacements, resyncs and starved primaries](check-of-the-fixes-from-the-walks.md) | 2027-01-09 | record |
 | [An independent check of the second round of fixes](reading-check-of-the-fixes-to-forgotten-groups.md) | 2027-01-09 | record |
 | [Checking four drivers through restarts, and against release 0.3.0](check-of-clients-before-the-last-landing.md) | 2027-01-09 | record |
+| [The last drills, on the release build of 481c09dc](check-of-the-release-build-481c09dc.md) | 2027-01-09 | record |
 | [The seeds that had failed, run again](check-of-the-old-seeds.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 

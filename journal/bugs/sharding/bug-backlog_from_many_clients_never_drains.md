@@ -1,6 +1,6 @@
 # A backlog from many clients never drained
 
-*2027-01-09 · sharding · fixed*
+*2027-01-09 · sharding · open*
 
 **Found by** the independent check of overload, 2027-01-09. The script (`journal/bugs/tests/bugs/backlog_from_many_clients_never_drains.py`) doubles a group's load for ten seconds, from 11,800 clients.
 The group then served about half of what it can, which was less than still arrived.
@@ -34,3 +34,5 @@ So the resync did not starve live traffic in any run that gave figures, and the 
 A resync still copies at a fixed pace, and does not slow down for a group that is behind.
 
 **Tests.** `crates/router/tests/router/backlogs.rs` counts what waits in the primary, and who passes whom.
+
+**Reopened,** 2027-01-09. On the release build of 481c09dc the script showed twice: beside other runs, and then alone. Alone, the group could serve 22,072 writes a second. 26 s after the burst it was serving 14,167 of the 14,788 sent, and owed 178,890. That was not traced.
