@@ -10,11 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use waybill_protocol::Instant;
-use waybill_router::{ReplyMemory, TaskId, Worker};
+use waybill_router::{Admission, ReplyMemory, TaskId, Worker};
 
 use crate::access::{LoginAttempt, LoginThrottle, Ration};
 use crate::activity::{Activities, Review, lock};
-use crate::admission::Admission;
 use crate::connection::{Connection, Detached};
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;

@@ -6,7 +6,6 @@
 
 mod access;
 mod activity;
-mod admission;
 mod arguments;
 mod audit;
 mod call;

@@ -9,7 +9,7 @@
 **Cause.** `prove_abort` took the catalog's list of groups to be complete. Only the catalog and the running routers had it.
 
 **Fix.** A group takes no data until an earlier one has stored its name, and the others are told too. After a vouching, a router asks every listed group which others it knows of before it first
-says `aborted`. While one is missing, the answer is `OutcomeUnknown`, and names it (`router/src/commit/forgotten_groups.rs`). A group also answers with the owners in its definitions, for those that joined under format 30.
+says `aborted`. While one is missing, the answer is `OutcomeUnknown`, and names it (`router/src/commit/recovery/forgotten_groups.rs`). A group also answers with the owners in its definitions, for those that joined under format 30.
 
 | Option, by reading | Why not |
 |---|---|

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use waybill_protocol::{RouterMessage, SessionId, TransactionId};
 
 use super::Coordinator;
-use super::canvass::MAJORITY;
+use super::claims::MAJORITY;
 
 /// Drivers end their sessions as they close, and wait for that.
 const PATIENCE: Duration = Duration::from_millis(500);

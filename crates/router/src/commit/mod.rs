@@ -4,47 +4,31 @@
 //! a group's refusal or loss. So any router that asks the same groups reaches the same decision, and none keeps a record.
 
 mod abort;
-mod anchored_at_loss;
-mod canvass;
-mod claim;
-mod claim_replicas;
+mod claims;
 mod commit_search;
 mod ended_sessions;
-mod epochs;
-mod forgotten_groups;
 mod freshness_probe;
 mod hold;
-mod in_doubt_after_loss;
-mod loss_watermarks;
-mod new_numbers;
-mod one_round;
-mod reports;
-mod reserved_at_loss;
+mod recovery;
 mod settle;
 mod status;
 mod token;
-mod witnesses;
 
 use waybill_protocol::{Attempt, GroupId};
 
 pub(crate) use self::abort::Abort;
-pub(crate) use self::claim::{aborted, defeat};
-use self::claim_replicas::KnownClaimPlacement;
-pub(crate) use self::epochs::Epoch;
-use self::epochs::Epochs;
-use self::forgotten_groups::CompleteIn;
+use self::claims::KnownClaimPlacement;
+pub(crate) use self::claims::{aborted, defeat};
 use self::freshness_probe::EarlyProbes;
 pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
-use self::loss_watermarks::LossWatermarks;
-use self::new_numbers::NewNumbers;
-use self::reports::Reports;
+pub(crate) use self::recovery::Epoch;
+use self::recovery::{CompleteIn, Epochs, LossWatermarks, NewNumbers, Reports, Witness};
 pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
 pub use self::token::RecoveryToken;
-use self::witnesses::Witness;
 use crate::handle::{handle, own_state};
 use crate::routing::Routing;
 use crate::runtime::Chores;

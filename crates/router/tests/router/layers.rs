@@ -58,7 +58,7 @@ const ALLOWED: &[(&str, &str)] = &[
     ("router.rs", "`crate::worker`, which is not before it"),
     // The traits by which a handle calls a later one: `CatalogAccess`, `LossRecords`, `Repair` and `CloseCursor`.
     ("operation/catalog.rs", "`impl Routing`, which belongs in routing/"),
-    ("commit/loss_watermarks.rs", "`impl Routing`, which belongs in routing/"),
+    ("commit/recovery/loss_watermarks.rs", "`impl Routing`, which belongs in routing/"),
     ("ddl/repair.rs", "`impl Routing`, which belongs in routing/"),
     ("read/cursor.rs", "`impl Transactions`, which belongs in transaction/"),
 ];

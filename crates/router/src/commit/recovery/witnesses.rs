@@ -52,7 +52,7 @@ impl Coordinator {
     }
 
     /// Call it once the claim replicas have let the number commit, and then `check_registered`.
-    pub(super) fn note_used(&self, id: TransactionId) {
+    pub(in crate::commit) fn note_used(&self, id: TransactionId) {
         let key = (id.session, self.epochs().current().stored());
         let mut shard = self.process().witness.used.shard(&key);
         let known = shard.entry(key).or_default();
@@ -67,7 +67,7 @@ impl Coordinator {
     }
 
     /// Comes after a number is noted, and before it is sent. It waits only in a router's first moments.
-    pub(super) async fn check_registered(&self) -> Result<(), Cause> {
+    pub(in crate::commit) async fn check_registered(&self) -> Result<(), Cause> {
         let witness = &self.process().witness;
         if witness.registered_in.get().is_none() {
             Box::pin(self.register()).await?;
@@ -98,12 +98,12 @@ impl Coordinator {
     }
 
     /// Whether this router was serving before the latest epoch, so that others may be about to report too.
-    pub(super) fn has_seen_an_epoch_begin(&self) -> bool {
+    pub(in crate::commit) fn has_seen_an_epoch_begin(&self) -> bool {
         self.process().witness.registered_in.get().is_some_and(|&epoch| self.epochs().has_ended(epoch))
     }
 
     /// Whether some router may know of a commit from before the present epoch that it has not reported.
-    pub(super) async fn find_silent_witness(&self) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn find_silent_witness(&self) -> Result<bool, Cause> {
         let behind = rawdoc! { "witness": { "$lt": self.epochs().current().stored() } };
         Ok(Rule::HearEveryRouter.holds()
             && (self.read_counter(ALL_REGISTER).await? == 0
@@ -111,7 +111,7 @@ impl Coordinator {
     }
 
     /// Once a second.
-    pub(super) fn bear_witness(&self) {
+    pub(in crate::commit) fn bear_witness(&self) {
         self.start_chore(Chore::BearWitness, async |worker| {
             let witness = &worker.process().witness;
             let Some(_alone) = witness.reporting.try_lock() else { return Ok(()) };

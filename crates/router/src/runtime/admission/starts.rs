@@ -14,13 +14,14 @@ use futures::channel::oneshot;
 use futures::future::select;
 use hashlink::LinkedHashMap;
 use waybill_document::{Code, Error};
-use waybill_router::{Tenant, Worker};
+
+use crate::runtime::{Runtime, Tenant};
 
 /// Fewer would spare more reruns, but cost throughput by making batches smaller: see journal/decisions/admission-control.md.
 const STARTS_PER_TURN: usize = 384;
 
 #[derive(Default)]
-pub(crate) struct Admission {
+pub struct Admission {
     started: Cell<usize>,
     /// A connection has one command here at most.
     queues: RefCell<LinkedHashMap<Tenant, VecDeque<oneshot::Sender<()>>>>,
@@ -28,9 +29,9 @@ pub(crate) struct Admission {
 
 impl Admission {
     /// Returns what is left of the time limit.
-    pub(crate) async fn await_turn(
+    pub async fn await_turn(
         &self,
-        worker: &Worker,
+        worker: &Runtime,
         tenant: Tenant,
         limit: Option<Duration>,
     ) -> Result<Option<Duration>, Error> {
@@ -53,7 +54,7 @@ impl Admission {
     }
 
     /// Wakes those that are to start in the next.
-    pub(crate) fn end_turn(&self) {
+    pub fn end_turn(&self) {
         let (mut queues, mut woken) = (self.queues.borrow_mut(), 0);
         while woken < STARTS_PER_TURN
             && let Some((tenant, mut queue)) = queues.pop_front()

@@ -68,7 +68,7 @@ impl Epochs {
 
 impl Epoch {
     /// As the catalog's documents have it.
-    pub(super) fn stored(self) -> bson::Timestamp {
+    pub(in crate::commit) fn stored(self) -> bson::Timestamp {
         bson::Timestamp { time: self.began.seconds(), increment: self.began.increment() }
     }
 
@@ -79,7 +79,7 @@ impl Epoch {
 
 impl Coordinator {
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
-    pub(super) async fn begin_epoch(&self, listed: &[GroupEntry], left: &[GroupId]) -> Result<(), Cause> {
+    pub(in crate::commit) async fn begin_epoch(&self, listed: &[GroupEntry], left: &[GroupId]) -> Result<(), Cause> {
         self.call_each(left, |_| request::FreshnessProbe).all().await?;
         self.call(GroupId::CATALOG, request::ChooseEpoch { floor: self.floor() }, None).await?;
         let began = self.process().epochs.current().began;

@@ -68,7 +68,7 @@ impl Coordinator {
     }
 
     /// For a claim that did not find a claim replica where it was meant to be, or found one where it was not.
-    pub(super) fn note_missed_claim_replica(&self) {
+    pub(in crate::commit) fn note_missed_claim_replica(&self) {
         self.process().claim_placement.has_missed_a_claim_replica.store(true, Relaxed);
         self.start_chore(Chore::LoadClaimPlacement, async |worker| worker.load_claim_placement().await.map(drop));
     }
@@ -173,7 +173,7 @@ impl Coordinator {
         self.transfer(group, request::YieldClaimReplicas { version, claim_replicas, resume: None }).await.map(drop)
     }
 
-    pub(super) async fn load_claim_placement(&self) -> Result<Arc<ClaimPlacement>, Cause> {
+    pub(in crate::commit) async fn load_claim_placement(&self) -> Result<Arc<ClaimPlacement>, Cause> {
         let known = self.process().claim_placement.get();
         let found = self.read_catalog(SystemCollection::ClaimPlacement, rawdoc! { "_id": ClaimPlacement::ID }).await?;
         let claim_placement =

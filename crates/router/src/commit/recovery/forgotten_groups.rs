@@ -35,7 +35,7 @@ impl Coordinator {
     }
 
     /// Why any ID may have committed in a group that this router has not listed. It stores nothing.
-    pub(super) async fn find_forgotten_group(&self) -> Result<Option<Cause>, Cause> {
+    pub(in crate::commit) async fn find_forgotten_group(&self) -> Result<Option<Cause>, Cause> {
         let (term, complete_in) = (self.term(GroupId::CATALOG), &self.process().complete_in.0);
         if !term.was_vouched_since(Term(complete_in.load(SeqCst))) {
             return Ok(None);

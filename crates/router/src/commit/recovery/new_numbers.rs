@@ -15,8 +15,8 @@ use waybill_catalog::SystemCollection;
 use waybill_protocol::{SessionId, TransactionId};
 
 use super::epochs::Epoch;
-use super::status::fence_of;
 use super::{Chore, Coordinator};
+use crate::commit::status::fence_of;
 use crate::error::Cause;
 use crate::runtime::{Sharded, lock, try_join_all};
 
@@ -42,11 +42,11 @@ enum Step {
 }
 
 impl Coordinator {
-    pub(super) fn note_begun(&self, id: TransactionId) {
+    pub(in crate::commit) fn note_begun(&self, id: TransactionId) {
         self.note_step(id, Step::Begun);
     }
 
-    pub(super) fn note_committing(&self, id: TransactionId, claimed_in: Epoch) {
+    pub(in crate::commit) fn note_committing(&self, id: TransactionId, claimed_in: Epoch) {
         self.note_step(id, Step::Committing(claimed_in.stored()));
     }
 
@@ -98,7 +98,7 @@ impl Coordinator {
         Ok(self.read_beside_fence(TransactionId { session, number: 0 }, &field).await?.map(i64::cast_unsigned))
     }
 
-    pub(super) async fn may_be_unreported_write(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn may_be_unreported_write(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         Ok(id.session != id.session.anyones()
             && self.may_lack_witness()

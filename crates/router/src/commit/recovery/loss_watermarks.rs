@@ -32,10 +32,10 @@ use waybill_protocol::{
 };
 
 use super::anchored_at_loss::Anchored;
-use super::canvass::MAJORITY;
 use super::epochs::Epoch;
 use super::reserved_at_loss::ReservedAtLoss;
 use super::{Chore, Coordinator};
+use crate::commit::claims::MAJORITY;
 use crate::error::{Cause, unexpected_reply};
 use crate::routing::{LossRecords, Routing};
 use crate::runtime::{lock, try_join_all};
@@ -104,7 +104,7 @@ impl Highest {
 
 impl Coordinator {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<Anchored, Cause> {
+    pub(in crate::commit) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<Anchored, Cause> {
         let mut anchored = Anchored::new();
         let claim_placement = self.load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
@@ -137,7 +137,7 @@ impl Coordinator {
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
-    pub(super) async fn record_numbers_reached(&self, left: &[GroupId], ending: Epoch) -> Result<(), Cause> {
+    pub(in crate::commit) async fn record_numbers_reached(&self, left: &[GroupId], ending: Epoch) -> Result<(), Cause> {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
@@ -161,7 +161,7 @@ impl Coordinator {
         self.walk_catalog(SystemCollection::LossWatermarks, waiting, make_old).await
     }
 
-    pub(super) async fn store_unclaimed_numbers(
+    pub(in crate::commit) async fn store_unclaimed_numbers(
         &self,
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,
@@ -171,7 +171,7 @@ impl Coordinator {
     }
 
     /// They count only in a later epoch, and a blind bucket.
-    pub(super) async fn store_used_numbers(
+    pub(in crate::commit) async fn store_used_numbers(
         &self,
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,
@@ -180,7 +180,7 @@ impl Coordinator {
         self.insert_numbered(SystemCollection::LossWatermarks, report).await.map(drop)
     }
 
-    pub(super) async fn store_refused_numbers(
+    pub(in crate::commit) async fn store_refused_numbers(
         &self,
         numbers: &[(SessionId, u64)],
         epoch: bson::Timestamp,
@@ -196,18 +196,24 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(super) async fn count_late_report(&self) -> Result<(), Cause> {
+    pub(in crate::commit) async fn count_late_report(&self) -> Result<(), Cause> {
         self.increment_counter(LATE_REPORTS).await
     }
 
     /// A report only narrows what a loss has found open. Its reservation may be from after the latest loss.
-    pub(super) async fn store_ended_reservations(&self, ended: &[(SessionId, Reservation)]) -> Result<(), Cause> {
+    pub(in crate::commit) async fn store_ended_reservations(
+        &self,
+        ended: &[(SessionId, Reservation)],
+    ) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&ended) };
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "ended": page }).await?;
         self.count_late_report().await
     }
 
-    pub(super) async fn store_reservations(&self, reserved: &[(SessionId, Reservation)]) -> Result<(), Cause> {
+    pub(in crate::commit) async fn store_reservations(
+        &self,
+        reserved: &[(SessionId, Reservation)],
+    ) -> Result<(), Cause> {
         for page in reserved.chunks(RESERVATIONS_PER_PAGE) {
             let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) };
             self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "reserved": page }).await?;
@@ -216,7 +222,7 @@ impl Coordinator {
     }
 
     /// Whether a router that was paused or cut off has reported it since a loss that should have made it old.
-    pub(super) async fn was_reported_late(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn was_reported_late(&self, id: TransactionId) -> Result<bool, Cause> {
         let mut is_reported = false;
         if self.group_incarnations().has_successors() {
             let look = async |document: Document| {
@@ -242,7 +248,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+    pub(in crate::commit) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         self.store_loss_watermarks(Page { numbers, ..Page::default() }).await
     }
 
@@ -297,14 +303,14 @@ impl Coordinator {
     }
 
     /// As `may_precede_loss`, but a number that a transaction has claimed was no write's, though a reservation covers it.
-    pub(super) async fn may_have_run_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn may_have_run_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.may_be_transaction_before_loss(id).await?
             || self.may_precede_loss(id).await?
                 && !self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
     }
 
     /// Whether it is its session's latest transaction, or was under way as one when a group was lost.
-    pub(super) async fn is_claimed_by_transaction(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn is_claimed_by_transaction(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.consult_loss_watermarks(|old| old.claimed.get(&id.session) == Some(&id.number)).await?
             || self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
     }
@@ -337,7 +343,7 @@ impl Coordinator {
     }
 
     /// Just after a loss, it gives the other routers time to report.
-    pub(super) async fn lacks_witness(&self) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn lacks_witness(&self) -> Result<bool, Cause> {
         loop {
             match self.consult_loss_watermarks(|old| old.lacks_witness.then_some(old.reports_due)).await? {
                 Some(due) if self.now().instant < due && self.has_seen_an_epoch_begin() => {
@@ -360,7 +366,7 @@ impl Coordinator {
     }
 
     /// What claim replicas that are gone may have said of it. If they refused it, its client was told that it will never commit.
-    pub(super) async fn claim_result_before_loss(&self, id: TransactionId) -> Result<ClaimResult, Cause> {
+    pub(in crate::commit) async fn claim_result_before_loss(&self, id: TransactionId) -> Result<ClaimResult, Cause> {
         let highest = |old: &Highest| old.claimed.get(&id.session).max(old.refused.get(&id.session)).copied();
         Ok(match self.consult_loss_watermarks(highest).await?.cmp(&Some(id.number)) {
             Ordering::Less => ClaimResult::Granted,
@@ -386,13 +392,13 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
         self.consult_loss_watermarks(|old| old.is_blind(session)).await
     }
 
     /// Whether its bucket is blind, and nothing shows that it is new. A claim since the loss does so only if every router
     /// has reported. Until then nothing does: a whole old transaction that is sent again looks like a new session's first.
-    pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
@@ -417,7 +423,7 @@ impl Coordinator {
     }
 
     /// Whether a claim replica has heard it, or an earlier number's commit, first claimed since the latest loss.
-    pub(super) async fn is_claimed_since_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn is_claimed_since_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         let highest = |old: &Highest| old.by_session.get(&id.session).max(old.claimed.get(&id.session)).copied();
         let highest_then = self.consult_loss_watermarks(highest).await?;
         self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await
@@ -438,7 +444,7 @@ impl Coordinator {
     }
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
-    pub(super) fn read_loss_watermarks_ahead(&self) {
+    pub(in crate::commit) fn read_loss_watermarks_ahead(&self) {
         if self.group_incarnations().has_successors() {
             self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.refresh_loss_watermarks().await);
         }

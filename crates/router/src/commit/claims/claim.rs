@@ -17,9 +17,9 @@ use waybill_document::Code;
 use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId, request};
 
 use super::Coordinator;
-use super::abort::{Abort, SPLIT};
 use super::canvass::Canvass;
-use super::status::{Shown, Sought};
+use crate::commit::abort::{Abort, SPLIT};
+use crate::commit::status::{Shown, Sought};
 use crate::error::Cause;
 
 /// Short, since a write must not wait for the catalog to elect.

@@ -19,8 +19,8 @@ use waybill_protocol::{
 };
 
 use super::Coordinator;
-use super::abort::Abort;
-use super::settle::Tally;
+use crate::commit::abort::Abort;
+use crate::commit::settle::Tally;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::Calls;
 
@@ -69,7 +69,7 @@ impl Coordinator {
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
     /// An abort may be an abstention, which `confirm_abort` finds out.
-    pub(super) async fn settle_in_doubt_after_loss(
+    pub(in crate::commit) async fn settle_in_doubt_after_loss(
         &self,
         InDoubtAfterLoss { participant_list, lost, .. }: InDoubtAfterLoss,
     ) -> Result<Decision, Cause> {
@@ -143,7 +143,7 @@ impl Coordinator {
     }
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
-    pub(super) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
+    pub(in crate::commit) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
         let is_new = |group: GroupId| self.group_incarnations().has_successor_since(group, since);
         Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
             || groups.iter().any(|&group| self.is_usurped(group)))

@@ -18,7 +18,7 @@ use crate::runtime::lock;
 
 /// About 75 MB. Further sessions go unreported, since their commands must be answered.
 const SESSIONS_MAX: usize = 1_000_000;
-pub(super) const SESSIONS_PER_REPORT: usize = 10_000;
+pub(in crate::commit) const SESSIONS_PER_REPORT: usize = 10_000;
 /// A busy session then takes a few bytes of the catalog for each second that its claim replicas are silent.
 const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
@@ -52,7 +52,7 @@ impl Reports {
         }
     }
 
-    pub(super) fn is_complete(&self) -> bool {
+    pub(in crate::commit) fn is_complete(&self) -> bool {
         !self.has_overflowed.load(SeqCst)
     }
 
@@ -60,7 +60,7 @@ impl Reports {
         lock(&self.unreported).is_empty() && lock(&self.ended).is_empty()
     }
 
-    pub(super) fn ended_reservations(&self) -> Vec<(SessionId, Reservation)> {
+    pub(in crate::commit) fn ended_reservations(&self) -> Vec<(SessionId, Reservation)> {
         lock(&self.ended).clone()
     }
 
@@ -84,7 +84,7 @@ impl Reports {
 
 impl Coordinator {
     /// Call it before the write is sent.
-    pub(super) fn note_unclaimed(&self, id: TransactionId) {
+    pub(in crate::commit) fn note_unclaimed(&self, id: TransactionId) {
         self.process().reports.note(Fact::Unclaimed, id, self.epochs().current());
         self.send_reports_if_any();
     }
@@ -116,7 +116,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn send_reports(&self) -> Result<(), Cause> {
+    pub(in crate::commit) async fn send_reports(&self) -> Result<(), Cause> {
         let reports = &self.process().reports;
         for ended in reports.ended_reservations().chunks(SESSIONS_PER_REPORT) {
             self.store_ended_reservations(ended).await?;

@@ -16,7 +16,7 @@ use super::Coordinator;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
 
-pub(super) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
+pub(in crate::commit) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a claim replica's claim result are asked again.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
@@ -26,7 +26,7 @@ const SEARCH_AFTER: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the claim replicas. Dropping it drops its requests, so a silent group builds up no backlog.
-pub(super) struct Canvass<'w> {
+pub(in crate::commit) struct Canvass<'w> {
     worker: &'w Coordinator,
     claim: Claim,
     bucket: Bucket,
@@ -38,7 +38,7 @@ pub(super) struct Canvass<'w> {
 }
 
 impl<'w> Canvass<'w> {
-    pub(super) fn new(worker: &'w Coordinator, claim: Claim) -> Self {
+    pub(in crate::commit) fn new(worker: &'w Coordinator, claim: Claim) -> Self {
         let (bucket, claim_results) = (ClaimReplica::bucket_of(claim.id.session), [None; CLAIM_REPLICAS_PER_BUCKET]);
         Self {
             worker,
@@ -53,7 +53,7 @@ impl<'w> Canvass<'w> {
 
     /// Returns the gravest claim result, once a majority has ruled. While it waits for an election, the attempt's locks
     /// in `locked` go to whoever wants them.
-    pub(super) async fn run(&mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
+    pub(in crate::commit) async fn run(&mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
             for &group in locked().iter().filter(|&&group| !worker.is_silent(group)) {
@@ -92,7 +92,7 @@ impl<'w> Canvass<'w> {
     }
 
     /// Returns the gravest claim result, once a majority has ruled or it seems that none will. It never insists.
-    pub(super) async fn run_briefly(&mut self) -> Option<ClaimResult> {
+    pub(in crate::commit) async fn run_briefly(&mut self) -> Option<ClaimResult> {
         let (worker, mut pause) = (self.worker, *PAUSES.start());
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
@@ -159,7 +159,7 @@ impl<'w> Canvass<'w> {
     }
 
     /// Those that the claim replicas have shown. Any request that is outstanding is dropped.
-    pub(super) fn into_anchors(self) -> Groups {
+    pub(in crate::commit) fn into_anchors(self) -> Groups {
         let mut anchors = Groups::new();
         for claim_result in self.claim_results {
             match claim_result {
@@ -170,11 +170,11 @@ impl<'w> Canvass<'w> {
         anchors
     }
 
-    pub(super) fn has_result(&self, claim_result: ClaimResult) -> bool {
+    pub(in crate::commit) fn has_result(&self, claim_result: ClaimResult) -> bool {
         self.claim_results.contains(&Some(claim_result))
     }
 
-    pub(super) fn has_majority(&self) -> bool {
+    pub(in crate::commit) fn has_majority(&self) -> bool {
         self.claim_results.iter().flatten().count() >= MAJORITY
     }
 

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use waybill_protocol::{GroupId, Instant, Term};
 
-use super::Runtime;
-use super::links::overloaded;
 use crate::error::Cause;
+use crate::runtime::Runtime;
+use crate::runtime::links::overloaded;
 
 /// Of what a primary has said. It speaks a hundred times as often.
 const LIFETIME: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const UNLIMITED: usize = usize::MAX;
 
 /// Only of the groups that are behind, or are still waited for.
 #[derive(Default)]
-pub(super) struct Windows {
+pub(in crate::runtime) struct Windows {
     groups: BTreeMap<GroupId, Window>,
     arrivals: u64,
 }
@@ -66,14 +66,14 @@ impl Runtime {
 }
 
 impl Windows {
-    pub(super) fn set(&mut self, now: Instant, group: GroupId, term: Term, room: Option<usize>) {
+    pub(in crate::runtime) fn set(&mut self, now: Instant, group: GroupId, term: Term, room: Option<usize>) {
         let window = self.groups.entry(group).or_default();
         (window.term, window.heard_at) = (term, now);
         window.set_room(room.unwrap_or(UNLIMITED));
     }
 
     /// At each ping. Without a primary, requests wait as any others do, where they can find that their routes are stale.
-    pub(super) fn review(&mut self, now: Instant, serving_term: impl Fn(GroupId) -> Option<Term>) {
+    pub(in crate::runtime) fn review(&mut self, now: Instant, serving_term: impl Fn(GroupId) -> Option<Term>) {
         self.groups.retain(|&group, window| {
             let has_lapsed = serving_term(group) != Some(window.term) || now - window.heard_at >= LIFETIME;
             window.set_room(if has_lapsed { UNLIMITED } else { window.room.max(TRICKLE) });

@@ -22,7 +22,10 @@ impl Coordinator {
     }
 
     /// The incarnation that voted under format 29, if its loss has been accepted since.
-    pub(super) async fn lost_since_upgrade(&self, group: GroupId) -> Result<Option<GroupIncarnation>, Cause> {
+    pub(in crate::commit) async fn lost_since_upgrade(
+        &self,
+        group: GroupId,
+    ) -> Result<Option<GroupIncarnation>, Cause> {
         let filter = rawdoc! { "_id": i64::from(group.0), "predecessors": { "$exists": true } };
         let Some(entry) = self.read_catalog_page(SystemCollection::Groups, filter, 1).await?.pop() else {
             return Ok(None);
@@ -31,7 +34,7 @@ impl Coordinator {
     }
 
     /// Comes before the groups that are `left` are made to presume that such attempts have committed.
-    pub(super) async fn abort_dropped_by(
+    pub(in crate::commit) async fn abort_dropped_by(
         &self,
         lost: (GroupId, GroupIncarnation),
         left: &[GroupId],
