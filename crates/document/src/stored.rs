@@ -50,12 +50,11 @@ pub struct EntryBytes {
     total: usize,
     work: usize,
     excused_work: usize,
-    former_work: usize,
 }
 
 impl EntryBytes {
     pub fn new(encoded_id: &[u8]) -> Self {
-        Self { id_bytes: encoded_id.len(), total: 0, work: 0, excused_work: 0, former_work: 0 }
+        Self { id_bytes: encoded_id.len(), total: 0, work: 0, excused_work: 0 }
     }
 
     /// Counts one more index, and fails if that is too much.
@@ -66,15 +65,9 @@ impl EntryBytes {
         ensure!(fits, ExceededMemoryLimit, "the document's index entries would take more than {limit} MiB");
         self.work += keys.work;
         self.excused_work += keys.excused_work;
-        self.former_work += keys.former_work;
         let fits = self.work - self.excused_work.min(ALLOWANCE_MAX) <= ENTRY_WORK_MAX;
         ensure!(fits, ExceededMemoryLimit, "the collection's indexes would take too much work on this document");
         Ok(())
-    }
-
-    /// Whether format 30, which charged more for large shapes, would have refused the document.
-    pub fn outgrows_format_30(&self) -> bool {
-        self.former_work > ENTRY_WORK_MAX
     }
 
     pub fn total(&self) -> usize {

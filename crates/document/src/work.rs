@@ -52,8 +52,6 @@ thread_local! {
     static ALLOWANCE: Cell<usize> = const { Cell::new(UNLIMITED.cast_unsigned() / 2) };
     /// The thread's total of work that was excused.
     static EXCUSED: Cell<usize> = const { Cell::new(0) };
-    /// How much more its total of work would be at the prices of format 30.
-    static SAVED: Cell<isize> = const { Cell::new(0) };
     static ODOMETER: Odometer = Odometer::default();
 }
 
@@ -116,12 +114,11 @@ fn extend(work: isize) {
 pub struct WorkMeter {
     done: usize,
     excused: usize,
-    saved: isize,
 }
 
 impl WorkMeter {
     pub fn start() -> Self {
-        Self { done: done(), excused: EXCUSED.get(), saved: SAVED.get() }
+        Self { done: done(), excused: EXCUSED.get() }
     }
 
     pub fn read(&self) -> usize {
@@ -131,11 +128,6 @@ impl WorkMeter {
     /// The part of the reading that was drawn from allowances.
     pub(crate) fn excused(&self) -> usize {
         EXCUSED.get() - self.excused
-    }
-
-    /// What it would read at the prices of format 30.
-    pub(crate) fn former(&self) -> usize {
-        self.read().saturating_add_signed(SAVED.get().wrapping_sub(self.saved))
     }
 
     /// For work that is done outside this crate and outside any budget, so that meters show it.
@@ -181,7 +173,6 @@ pub(crate) fn repriced<T>(former: usize, step: impl FnOnce() -> T) -> T {
             extend(-(self.lent - excused).cast_signed());
             ALLOWANCE.set(ALLOWANCE.get() + self.lent - excused);
             EXCUSED.set(EXCUSED.get() + excused);
-            SAVED.set(SAVED.get().wrapping_add(self.former.cast_signed() - spent.cast_signed()));
         }
     }
     // Format 30 would have refused it too.

@@ -484,37 +484,37 @@ fn what_an_earlier_release_indexed_can_lose_its_entries() {
     assert_eq!(index.keys_of_indexed(&document).unwrap().keys.len(), 2);
 }
 
-/// Whether it outgrows format 30, under so many indexes like this.
-fn admitted(spec: Document, indexes: usize, a: impl Into<Bson>) -> Result<bool, Code> {
+/// Whether a write may store it, under so many indexes like this.
+fn admitted(spec: Document, indexes: usize, a: impl Into<Bson>) -> Result<(), Code> {
     let (spec, document) = (IndexSpec::parse(&raw(&spec)).unwrap(), raw(&doc! { "a": a.into() }));
     measured(|| {
         let (keys, mut entries) = (spec.keys(&document)?, waybill_document::EntryBytes::new(b"id"));
-        (0..indexes).try_for_each(|_| entries.add(&keys)).map(|()| entries.outgrows_format_30())
+        (0..indexes).try_for_each(|_| entries.add(&keys))
     })
 }
 
 #[test]
 fn text_that_format_30_indexed_is_still_indexed() {
     let hungarian = || doc! { "key": { "a": 1 }, "collation": { "locale": "hu" } };
-    assert_eq!(admitted(hungarian(), 1, "csomagok ".repeat(1_000_000)), Ok(false));
-    assert_eq!(admitted(hungarian(), 8, "csomagok ".repeat(110_000)), Ok(false));
+    assert_eq!(admitted(hungarian(), 1, "csomagok ".repeat(1_000_000)), Ok(()));
+    assert_eq!(admitted(hungarian(), 8, "csomagok ".repeat(110_000)), Ok(()));
     assert_eq!(admitted(hungarian(), 10, "csomagok ".repeat(110_000)), Err(BUDGET));
 }
 
 #[test]
-fn shapes_that_format_30_indexed_are_still_indexed_and_larger_ones_are_told_apart() {
+fn shapes_that_format_30_indexed_are_still_indexed_and_so_are_larger_ones() {
     let admitted = |shape| admitted(doc! { "key": { "a": "2dsphere" } }, 1, shape);
     let shuttle = |stops: i32, place: fn(f64) -> [f64; 2]| {
         let stops = (0..stops).map(|at| place(f64::from(1 + at % 2 * 10) + f64::from(at) / 1e5).to_vec());
         doc! { "type": "LineString", "coordinates": Vec::from_iter(stops) }
     };
-    assert_eq!(admitted(shuttle(3500, |x| [x, 0.0])), Ok(false));
-    assert_eq!(admitted(shuttle(3500, |y| [0.0, y])), Ok(false));
-    assert_eq!(admitted(shuttle(3500, |y| [45.0, y])), Ok(false));
-    assert_eq!(admitted(comb(200, 1e-305, |at| at)), Ok(false));
+    assert_eq!(admitted(shuttle(3500, |x| [x, 0.0])), Ok(()));
+    assert_eq!(admitted(shuttle(3500, |y| [0.0, y])), Ok(()));
+    assert_eq!(admitted(shuttle(3500, |y| [45.0, y])), Ok(()));
+    assert_eq!(admitted(comb(200, 1e-305, |at| at)), Ok(()));
     let circle = |corners| doc! { "type": "Polygon", "coordinates": [star(corners, 10.0, 0.0)] };
-    assert_eq!(admitted(circle(10_500)), Ok(false));
-    assert_eq!(admitted(circle(11_000)), Ok(true));
+    assert_eq!(admitted(circle(10_500)), Ok(()));
+    assert_eq!(admitted(circle(11_000)), Ok(()));
 }
 
 #[test]

@@ -6,8 +6,7 @@
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `five` checks the gate of a larger group, and changes of its size, and `returning` that machines which were replaced cannot form the group again.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
-//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
-//! and `reservations` of a retryable write through a router of format 30.
+//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
@@ -25,7 +24,6 @@ mod loss;
 mod lost_claim_replicas;
 mod read_locks;
 mod replacement;
-mod reservations;
 mod returning;
 
 use std::fmt::Debug;
@@ -42,7 +40,6 @@ fn main() {
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
-    report(reservations::Reservations { number_max: 3, losses_max: 2, without: None });
     report(epochs::Epochs { time_max: 12, without: None });
     report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
@@ -104,7 +101,6 @@ impl Checkable for group::Group {}
 impl Checkable for five::Five {}
 impl Checkable for anchors::Anchors {}
 impl Checkable for loss::Loss {}
-impl Checkable for reservations::Reservations {}
 impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}

@@ -24,7 +24,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, VersionGate, decode};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, decode};
 use waybill_storage::{
     DiskGeneration, LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry,
 };
@@ -348,8 +348,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn accept(&mut self, application: Application) {
         if self.may_propose() && !self.is_replacing() {
-            let key =
-                application.key().filter(|_| VersionGate::PAST_REPLACEMENTS.is_open_at(self.config.required_format));
+            let key = application.key();
             let next = self.membership().replacing(application.member, application.address);
             self.propose_membership(&next, key.as_deref());
             self.counters.replacements_accepted += u64::from(application.replaces.is_some());

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use waybill_protocol::{FIRST_ROLLING_FORMAT, OLDEST_FORMAT, STORED_FORMATS, unknown_format};
+use waybill_protocol::{STORED_FORMATS, unknown_format};
 
 /// Fails if this build could not open the store, which may be running. A new one has no format. Changes nothing.
 pub fn check_format(store: &Path) -> io::Result<Option<u32>> {
@@ -21,15 +21,7 @@ pub fn check_format(store: &Path) -> io::Result<Option<u32>> {
             highest = highest.max(known);
         }
     }
-    match highest {
-        Some(found) if found < OLDEST_FORMAT && (FIRST_ROLLING_FORMAT..).contains(&found) => {
-            Err(io::Error::other(format!(
-                "the store has format version {found}; nothing was changed, so upgrade to {} and run `waybill cluster finalize` first",
-                found + 1
-            )))
-        }
-        _ => Ok(highest),
-    }
+    Ok(highest)
 }
 
 /// Once this returns, no build that lacks the version opens the store.

@@ -108,7 +108,6 @@ pub struct KeepHeldAttempts(pub Vec<HeldAttempts>);
 pub struct RaiseVersion(pub u32);
 
 /// These groups are in the cluster. Answered with all that the group has been told of, or that own part of a collection that it holds.
-/// Behind `VersionGate::KNOWN_GROUPS`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownGroups(pub Vec<GroupId>);
 

@@ -1,6 +1,6 @@
 //! Machines that come back after they were replaced, and members that miss a replacement.
 
-use waybill_protocol::{NEWEST_FORMAT, Rule};
+use waybill_protocol::Rule;
 
 use crate::chaos::{for_each_seed, loses_writes, recover};
 use crate::disk::Image;
@@ -247,7 +247,7 @@ fn so_it_does_when_it_hears_nobody_or_only_a_member_that_the_successor_does_not_
 
 #[test]
 fn a_replacement_is_repeated_only_on_purpose() {
-    let mut group = Group::new(1, |config| config.required_format = NEWEST_FORMAT);
+    let mut group = Group::new(1, |_| {});
     let mut is_seated = |address: &str, replaces: &str| {
         group.members[2] = Default::default();
         group.write(1);

@@ -12,7 +12,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::Counters;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{GroupId, GroupIncarnation, Term, VersionGate};
+use waybill_protocol::{GroupId, GroupIncarnation, Term};
 
 use super::{Changes, ResumeToken};
 use crate::error::{Cause, unexpected_reply};
@@ -64,7 +64,7 @@ impl Changes {
     /// For a group that has just said that its history has yet to begin.
     pub(super) async fn rename_history_if_vouched(&self, group: GroupId) -> Result<(), Cause> {
         let term = self.term(group);
-        if term.was_vouched_since(Term(0)) && VersionGate::HISTORY_ERAS.is_open_at(self.cluster_version().await?) {
+        if term.was_vouched_since(Term(0)) {
             let mut latest = RawDocumentBuf::new();
             latest.append(CString::try_from(format!("terms.{}", GroupEntry::name_of(group)))?, term.0.cast_signed());
             self.upsert_in_catalog(Counters, note(), rawdoc! { "$max": latest }).await?;

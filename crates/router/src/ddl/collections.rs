@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
-use waybill_document::{Code, MetaField, trusted};
-use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, VersionGate};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
 
 use super::describe::CollectionInfo;
 use super::global::Builder;
@@ -31,14 +31,6 @@ impl Operation {
         self.create_by(namespace, options, CollectionEntry::with_restored_options).await
     }
 
-    /// Whether a collection with these options sorts a `metaField`, if its creator does not say.
-    pub async fn sorts_by_default(&mut self, options: &RawDocument) -> Result<bool> {
-        if !MetaField::keeps_order(options) {
-            return Ok(false);
-        }
-        perform_noted!(self, self.worker.is_open(VersionGate::SORTED_SERIES))
-    }
-
     async fn create_by(
         &mut self,
         namespace: &str,
@@ -50,12 +42,7 @@ impl Operation {
         }
         self.change(namespace, async move |worker, namespace| {
             let options = trusted(&options);
-            let is_early =
-                MetaField::of_options(options).is_some() && !worker.is_open(VersionGate::SORTED_SERIES).await?;
-            let message = "a time series cannot sort its metaField until the upgrade has been finalised: \
-                           run `waybill cluster finalize`";
-            let prepare =
-                |new| if is_early { Err(Cause::new(Code::IllegalOperation, message)) } else { define(new, options) };
+            let prepare = |new| define(new, options);
             match worker.create_with(namespace, &prepare).await {
                 Ok((route, _)) if route.entry().has_options(options) => worker.tell_rules(route.entry()).await,
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
@@ -171,8 +158,7 @@ impl Ddl {
             _ => self.choose_group(groups, id).await,
         };
         let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(dropped)))?;
-        entry.is_announced = entry.stage == Stage::Provisional
-            && VersionGate::ANNOUNCED_CREATIONS.is_open_at(self.cluster_version().await?);
+        entry.is_announced = entry.stage == Stage::Provisional;
         self.admit_import(&entry).await?;
         if dropped.was_view() {
             entry.placed_at = entry.placed_at.max(self.tick());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{CollectionEntry, IndexChoice, Route};
-use waybill_document::{Code, IndexSpec, KeyVersion, trusted};
-use waybill_protocol::{Document, IndexId, VersionGate, request};
+use waybill_document::{Code, IndexSpec, trusted};
+use waybill_protocol::{Document, IndexId, request};
 
 use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
@@ -28,7 +28,7 @@ impl Operation {
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
         if self.transaction().is_some() {
             return perform_noted!(self, async {
-                let specs = Ddl::of(&self.worker).new_indexes(&specs).await?;
+                let specs = new_indexes(&specs)?;
                 self.index_in_transaction(namespace, &specs).await
             });
         }
@@ -118,17 +118,8 @@ impl Ddl {
         }
     }
 
-    /// Each with the latest keys that every member can make.
-    async fn new_indexes(&self, specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
-        let specs = parse_all(specs)?;
-        let is_open = specs.iter().any(IndexSpec::reads_other_paths) && self.is_open(VersionGate::SECOND_KEYS).await?;
-        let keyed =
-            |spec: IndexSpec| if is_open { spec.with_latest_keys() } else { spec.with_key_version(KeyVersion::First) };
-        specs.into_iter().map(keyed).collect()
-    }
-
     pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
-        let specs = self.new_indexes(specs).await?;
+        let specs = new_indexes(specs)?;
         let (mut created_collection, mut has_given_way) = (false, false);
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
@@ -251,4 +242,9 @@ fn parse_all(specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
     }
     let meter = waybill_document::WorkMeter::start();
     specs.iter().map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec)))).collect()
+}
+
+/// Parses the specifications of indexes that are yet to be built, and gives each the latest keys.
+fn new_indexes(specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
+    parse_all(specs)?.into_iter().map(IndexSpec::with_latest_keys).collect()
 }

@@ -3,12 +3,10 @@
 //! Invariant: a result meets the target as all the earlier ones have left it. Each is one statement, which matches or inserts,
 //! and a group runs its statements in order. Those for different groups cannot tell their order, unless one changes a shard key.
 
-use std::collections::BTreeSet;
-
 use bson::oid::ObjectId;
 use waybill_catalog::Route;
 use waybill_document::{Code, Collation, Merge, Unmatched, field, storable, trusted};
-use waybill_protocol::{Document, GroupId, Query, VersionGate};
+use waybill_protocol::{Document, Query};
 
 use super::Ddl;
 use super::output::BATCH_BYTES;
@@ -20,7 +18,6 @@ use crate::write::{Haul, WriteOp};
 impl Operation {
     pub(super) async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
         let on = self.fields_to_match_on(merge).await?;
-        let is_batched = merge.unmatched != Unmatched::Insert || Ddl::of(&self.worker).may_supply_upserts().await;
         while let Some(mut batch) = self.next_results(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
                 if on.paths.iter().any(|path| path == "_id") {
@@ -32,11 +29,7 @@ impl Operation {
             if on.is_sparse {
                 batch.iter().try_for_each(|result| Merge::check_present(trusted(result), &on.paths))?;
             }
-            if is_batched {
-                self.merge_batch(merge, &on, &batch).await?;
-            } else {
-                self.merge_in_runs(merge, &on, &batch).await?;
-            }
+            self.merge_batch(merge, &on, &batch).await?;
         }
         self.check_no_write_lost().await
     }
@@ -56,7 +49,7 @@ impl Operation {
         let ordered = on.may_be_changed_by(merge);
         let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
         for (count, result) in (1..).zip(batch) {
-            let write = on.write_for(merge, result, merge.unmatched == Unmatched::Insert)?;
+            let write = on.write_for(merge, result)?;
             // A pipeline's statement can be far larger than its result.
             bytes += write.bytes();
             writes.push(write);
@@ -74,65 +67,12 @@ impl Operation {
         Ok(())
     }
 
-    /// For groups that may need one statement to match, and another to insert. The results of a *run* cannot tell their order.
-    async fn merge_in_runs(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
-        let route = self.part().current_route(&merge.namespace).await?;
-        let are_apart = on.keeps_results_apart(merge, route.as_deref())?;
-        let collation = on.collation.or(route.map(|it| it.binding().collation())).unwrap_or_default();
-        let (mut run, mut keys, mut bytes, mut pacer) = (Vec::new(), BTreeSet::new(), 0, self.worker.pacer());
-        for result in batch {
-            let (filter, mut key) = (Merge::filter(trusted(result), &on.paths)?, Vec::new());
-            let is_apart = are_apart && collation.encode((&filter).into(), &mut key).is_ok();
-            if !run.is_empty() && (!is_apart || keys.contains(&key) || bytes >= BATCH_BYTES) {
-                self.merge_run(merge, &std::mem::take(&mut run)).await?;
-                (keys, bytes) = (BTreeSet::new(), 0);
-            }
-            let update = on.write_for(merge, result, false)?;
-            bytes += update.bytes();
-            keys.insert(key);
-            run.push((result.clone(), update));
-            pacer.pause_if_due().await;
-        }
-        self.merge_run(merge, &run).await
-    }
-
-    /// Runs each result's update, and then inserts those that matched nothing.
-    async fn merge_run(&mut self, merge: &Merge, run: &[(Document, WriteOp)]) -> Result<(), Cause> {
-        let (updates, mut unmatched) = (run.iter().map(|(_, update)| update.clone()).collect(), Vec::new());
-        for outcome in self.write(&merge.namespace, updates, false).await? {
-            unmatched.extend((outcome.result?.matched == 0).then_some(&run[outcome.index]));
-        }
-        if unmatched.is_empty() {
-            return Ok(());
-        }
-        let inserts = unmatched.iter().map(|(result, _)| WriteOp::Insert(result.clone())).collect();
-        for outcome in self.write(&merge.namespace, inserts, false).await? {
-            let (_, update) = unmatched[outcome.index];
-            if let Err(cause) = outcome.result
-                // Another client may have inserted the match in between.
-                && !(cause.code == Code::DuplicateKey && self.all_match(merge, vec![update.clone()], true).await?)
-            {
-                return Err(cause);
-            }
-        }
-        Ok(())
-    }
-
     /// Runs the writes, and fails if any does. An insert counts as a match.
     async fn all_match(&mut self, merge: &Merge, writes: Vec<WriteOp>, ordered: bool) -> Result<bool, Cause> {
         // No reply lists the `_id`s that were upserted.
         self.haul = Haul::default();
         let outcomes = self.write(&merge.namespace, writes, ordered).await?;
         outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome.result?.matched > 0 && all))
-    }
-}
-
-impl Ddl {
-    /// Errs towards no, rather than wait for a catalog that is silent.
-    async fn may_supply_upserts(&self) -> bool {
-        let gate = VersionGate::SUPPLIED_UPSERTS;
-        self.has_found_open(gate)
-            || matches!(self.unless_silent(&[GroupId::CATALOG], self.is_open(gate)).await, Some(Ok(true)))
     }
 }
 
@@ -146,22 +86,12 @@ struct MergeKey {
 }
 
 impl MergeKey {
-    /// Whether results that differ in it cannot affect one another: by an eviction, a change to it, or another unique key.
-    fn keeps_results_apart(&self, merge: &Merge, route: Option<&Route>) -> Result<bool, Cause> {
-        for index in route.iter().flat_map(|route| &route.entry().indexes) {
-            let spec = index.parsed()?;
-            if spec.refuses_duplicates() && !self.paths.iter().all(|path| spec.pattern().paths().any(|it| it == path)) {
-                return Ok(false);
-            }
-        }
-        Ok(!self.may_be_changed_by(merge) && route.is_none_or(|route| !route.binding().is_capped()))
-    }
-
     fn may_be_changed_by(&self, merge: &Merge) -> bool {
         self.paths.iter().any(|path| path != "_id" && merge.may_change(path))
     }
 
-    fn write_for(&self, merge: &Merge, result: &Document, upsert: bool) -> Result<WriteOp, Cause> {
+    fn write_for(&self, merge: &Merge, result: &Document) -> Result<WriteOp, Cause> {
+        let upsert = merge.unmatched == Unmatched::Insert;
         let filter = Merge::filter(trusted(result), &self.paths)?;
         let filter = self.collation.map(|collation| collation.attach(&filter)).unwrap_or(filter);
         let query = Query { filter: shared(filter), sort: None, hint: None };

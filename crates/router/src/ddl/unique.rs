@@ -3,7 +3,7 @@
 
 use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::Code;
-use waybill_protocol::{IndexId, VersionGate};
+use waybill_protocol::IndexId;
 
 use super::{Ddl, unfinished};
 use crate::error::{Cause, Result};
@@ -39,11 +39,6 @@ impl Ddl {
                 return self.drop_spares(entry, index.id).await.map(|()| false);
             }
             let next = entry.begin_conversion(index)?;
-            if !VersionGate::CONVERSIONS_IN_PLACE.is_open_at(self.cluster_version().await?) {
-                let message = "collMod cannot make an index unique until the upgrade has been finalised: \
-                               run `waybill cluster finalize`, or create a unique index under another name";
-                return Err(Cause::new(Code::IllegalOperation, message));
-            }
             if !entry.moves.running.is_empty() && !std::mem::replace(&mut has_given_way, true) {
                 Box::pin(self.give_way_to_moves(entry)).await?;
             } else if self.store_entry(&next).await? {

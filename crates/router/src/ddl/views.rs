@@ -14,7 +14,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, View, ViewHolders, database_of};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy, Term, VersionGate};
+use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy, Term};
 
 use super::provisional::IfProvisional;
 use super::{Chore, Ddl};
@@ -157,7 +157,7 @@ impl Ddl {
             let Some(source) = listed.view_source() else { continue };
             let holding = match &listed.view_holders {
                 Some(it) if it.groups.iter().any(is_troubled) => continue,
-                Some(it) if self.has_lapsed_holder(it).await? => None,
+                Some(it) if self.has_lapsed_holder(it) => None,
                 Some(it) if self.ask_view_holders(it, false).await? => Some(it),
                 _ => None,
             };
@@ -179,7 +179,7 @@ impl Ddl {
                 }
                 // A change that has read the shorter list cannot be stored after this.
                 Some(it) => {
-                    let mut eras = self.eras_of(&(&owners - &it.groups)).await?;
+                    let mut eras = self.eras_of(&(&owners - &it.groups));
                     eras.extend(&it.eras);
                     Some(ViewHolders { groups: &it.groups | &owners, token: it.token, eras })
                 }
@@ -224,21 +224,18 @@ impl Ddl {
         if groups.is_empty() {
             groups.insert(self.choose_group(active, token).await);
         }
-        Ok(Some(ViewHolders { eras: self.eras_of(&groups).await?, groups, token }))
+        Ok(Some(ViewHolders { eras: self.eras_of(&groups), groups, token }))
     }
 
     /// For groups that are not yet listed as a token's view holders, and so cannot have dropped it.
-    async fn eras_of(&self, groups: &BTreeSet<GroupId>) -> Result<BTreeMap<GroupId, Term>, Cause> {
+    fn eras_of(&self, groups: &BTreeSet<GroupId>) -> BTreeMap<GroupId, Term> {
         let terms = groups.iter().map(|&group| (group, self.term(group)));
-        let eras = BTreeMap::from_iter(terms.filter(|(_, term)| term.was_vouched_since(Term(0))));
-        let may_store = eras.is_empty() || VersionGate::VIEW_HOLDER_ERAS.is_open_at(self.cluster_version().await?);
-        Ok(if may_store { eras } else { BTreeMap::new() })
+        terms.filter(|(_, term)| term.was_vouched_since(Term(0))).collect()
     }
 
     /// Whether a new token would let one of them speak for the view again.
-    async fn has_lapsed_holder(&self, view_holders: &ViewHolders) -> Result<bool, Cause> {
-        let eras = self.eras_of(&view_holders.groups).await?;
-        Ok(eras.into_iter().any(|(group, term)| view_holders.may_have_forgotten(group, term)))
+    fn has_lapsed_holder(&self, view_holders: &ViewHolders) -> bool {
+        self.eras_of(&view_holders.groups).into_iter().any(|(group, term)| view_holders.may_have_forgotten(group, term))
     }
 
     /// Of the collection that a view with this source reads. No answer rests on these being the right ones.

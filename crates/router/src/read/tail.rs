@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::{Cap, Code, Filter, PARSED_GROWTH, PatternMeter, Projection, trusted};
-use waybill_protocol::{CollectionId, Document, Instant, Query, VersionGate};
+use waybill_protocol::{CollectionId, Document, Instant, Query};
 
 use super::commands::{Find, Inherits, Saving};
 use super::cursor::{Batch, Batching};
@@ -32,8 +32,6 @@ pub(super) struct Tail {
     is_anchored: bool,
     /// Every read so far has found nothing, so the next document must be one that found the collection empty.
     was_empty: bool,
-    /// Whether every node was marking such documents before the present read began.
-    are_firsts_marked: bool,
     /// Present if it waits for documents.
     pub(super) deadline: Option<Instant>,
 }
@@ -68,7 +66,6 @@ impl Operation {
                 position: None,
                 is_anchored: true,
                 was_empty: false,
-                are_firsts_marked: false,
                 deadline: awaits.then(|| self.worker.now().instant),
             };
             let found = tail.read(self).await?;
@@ -100,7 +97,7 @@ impl Tail {
             if !self.is_anchored {
                 return Err(position_lost());
             }
-            self.was_empty = self.position.is_none() && self.are_firsts_marked;
+            self.was_empty = self.position.is_none();
             let is_over = !pause.is_zero() && self.deadline.is_none_or(|it| operation.worker.now().instant >= it);
             if !is_first || is_over {
                 break;
@@ -124,10 +121,6 @@ impl Tail {
 
     async fn read(&mut self, operation: &mut Operation) -> Result<Found, Cause> {
         self.is_anchored = self.position.is_none();
-        if self.position.is_none() {
-            self.are_firsts_marked =
-                VersionGate::FIRST_POSITIONS.is_open_at(operation.worker.recent_cluster_version().await);
-        }
         let query = Query { filter: shared(Cap::stored_from(self.position)), sort: None, hint: None };
         let find = Find { query, projection: None, skip: 0, limit: None };
         let size = Batching::default().first_size();

@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_protocol::{GroupId, GroupIncarnation, Membership, VersionGate};
+use waybill_protocol::{GroupId, GroupIncarnation, Membership};
 
 use super::{Chore, Routing};
 use crate::runtime::{Vintage, lock};
@@ -47,10 +47,7 @@ impl Routing {
         let filter = rawdoc! { "_id": id, "founding": founding, "roster_version": i64::from(known.version) };
         let update = rawdoc! { "$max": { "roster_term": known.term.0.cast_signed() } };
         self.start_chore(Chore::RecordMembership(entry.id), async |worker| {
-            if VersionGate::MEMBERSHIP_TERMS.is_open_at(worker.cluster_version().await?) {
-                worker.replace_in_catalog(SystemCollection::Groups, filter, update).await?;
-            }
-            Ok(())
+            worker.replace_in_catalog(SystemCollection::Groups, filter, update).await.map(drop)
         });
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_document::{Code, MetaField, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CommitRequest, DefinitionRequest, Document, GroupId, Request, Transfer};
 use waybill_router::*;
 
@@ -554,28 +554,6 @@ fn a_conversion_that_meets_a_duplicate_changes_nothing_wherever_its_router_dies(
     });
 }
 
-fn before_finalizing() -> Cluster {
-    Cluster::configured(1, |config| waybill_router::Config { newest_format: 30, ..config })
-}
-
-#[test]
-fn a_conversion_waits_until_an_upgrade_is_finalised() {
-    let mut cluster = before_finalizing();
-    on(&mut cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await).unwrap();
-    assert_eq!(on(&mut cluster, 0, convert), Err(Code::IllegalOperation));
-    (1..3).for_each(|id| put(&mut cluster, 2, A, rawdoc! { "_id": id }).unwrap());
-}
-
-#[test]
-fn a_series_that_must_sort_waits_until_an_upgrade_is_finalised() {
-    let mut cluster = before_finalizing();
-    let series = || rawdoc! { "timeseries": { "timeField": "at", "metaField": "reefer" } };
-    let sorted = bytes(MetaField::marking(&series(), true));
-    assert_eq!(on(&mut cluster, 0, async |it| it.create_as_it_was(A, sorted).await), Err(Code::IllegalOperation));
-    assert_eq!(on(&mut cluster, 0, async move |it| it.sorts_by_default(&series()).await), Ok(false));
-    on(&mut cluster, 0, async move |it| it.create_with_options(A, bytes(series())).await).unwrap();
-}
-
 #[test]
 fn a_unique_copy_stays_until_its_index_is_unique_wherever_a_conversion_dies() {
     let set_up = || {
@@ -711,8 +689,8 @@ fn a_command_fails_for_the_loss_of_another_group_only_if_its_writes_had_moved_th
 }
 
 #[test]
-fn merge_batches_its_writes_before_an_upgrade_is_finalised() {
-    let mut cluster = before_finalizing();
+fn merge_batches_its_writes() {
+    let mut cluster = Cluster::new(1);
     (0..30).for_each(|id| put(&mut cluster, 0, A, rawdoc! { "_id": id }).unwrap());
     put(&mut cluster, 0, B, rawdoc! { "_id": 7 }).unwrap();
     cluster.requests.clear();

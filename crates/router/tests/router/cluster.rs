@@ -195,6 +195,13 @@ impl Cluster {
         self.groups[&id].store.clone()
     }
 
+    /// Stores a row as an earlier format left it. The primary must not have that key in memory.
+    pub(crate) fn put_record(&mut self, id: GroupId, key: &[u8], value: &[u8]) {
+        let mut batch = waybill_storage::Batch::default();
+        batch.push(waybill_storage::Mutation::Put { table: waybill_storage::Table::Records, key, value });
+        self.groups.get_mut(&id).unwrap().store.apply_entry(&batch.into_entry()).unwrap();
+    }
+
     /// Its terms leap to the wall clock, in microseconds.
     pub(crate) fn vouch_for(&mut self, id: GroupId, old: MemoryStore) {
         let group = self.groups.get_mut(&id).unwrap();

@@ -3,9 +3,11 @@
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Claim, CommitRequest, GroupId, Request, Reservation, ReservationState, RouterId, TransactionId,
+    Attempt, ClaimReplica, CommitRequest, GroupId, Request, Reservation, ReservationState, RouterId, TransactionId,
+    encode,
 };
 use waybill_router::{Advice, Inquiry, Sought, Status};
+use waybill_storage::{Store, Table};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -34,11 +36,18 @@ fn lose(cluster: &mut Cluster, group: GroupId) {
     accept_loss_of(cluster, group);
 }
 
-/// As a router of format 30 does, for the numbers beneath `end`.
+/// Stores the rows that a router of format 30 left for the numbers beneath `end`, beside the session's claims in these groups.
 fn reserve(cluster: &mut Cluster, groups: &[GroupId], end: u64, state: ReservationState) {
-    let reservation = Some(Reservation { name: Attempt { router: RouterId(30), serial: 1 }, end, state });
+    let value = encode(&vec![Reservation { name: Attempt { router: RouterId(30), serial: 1 }, end, state }]);
+    let session = numbered(2).session;
+    cluster.pass(100);
     for &group in groups {
-        cluster.deliver_again(group, Claim { reservation, ..Claim::for_write(numbered(2)) }.into());
+        for claim_replica in ClaimReplica::bucket_of(session) {
+            let claim = [&b"u"[..], &(claim_replica.index() as u16).to_be_bytes(), &session.0].concat();
+            if cluster.store_of(group).get(Table::Records, &claim).unwrap().is_some() {
+                cluster.put_record(group, &[&claim[..], &[0]].concat(), &value);
+            }
+        }
     }
 }
 

@@ -47,7 +47,8 @@ pub fn check_restart(data_dir: &Path) -> anyhow::Result<()> {
     let version = found.unwrap_or(OLDEST_FORMAT);
     ensure!(
         version >= OLDEST_FORMAT,
-        "{} has format version {version}, which cannot run beside this build; stop every process, and then start them all",
+        "{} has format version {version}, which cannot run beside this build; finalise the last upgrade with the running build \
+         if you have not, or else stop every process, and then start them all",
         data_dir.display()
     );
     Ok(())

@@ -23,7 +23,7 @@ use procfs::process::{Process, Task};
 use rustix::thread::{Pid, gettid};
 use waybill_document::Odometer;
 use waybill_node::{Activity, Job, Requester};
-use waybill_protocol::{NodeMessage, VersionGate};
+use waybill_protocol::NodeMessage;
 
 use super::event_loop::lock;
 use super::last_words;
@@ -219,10 +219,8 @@ impl Watchdog {
     /// Once the node's thread has turned after their work ended.
     fn acquit(&mut self) {
         for Suspect { requester: Requester { id, term }, .. } in std::mem::take(&mut self.suspects) {
-            if VersionGate::ACQUITTALS.is_open_at(lock(&self.links[0]).required_format()) {
-                self.tell_routers(NodeMessage::Acquitted { id, term });
-                self.log(Box::new(|| tracing::info!("the request that was suspected has done no harm")));
-            }
+            self.tell_routers(NodeMessage::Acquitted { id, term });
+            self.log(Box::new(|| tracing::info!("the request that was suspected has done no harm")));
         }
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
-use waybill_protocol::{Document, Timestamp, VersionGate};
+use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, apply_delta, version_key};
 
 use crate::base::halt::{Result, damaged};
@@ -39,8 +39,6 @@ pub(crate) struct Edit {
     pub(crate) delta: Option<Bytes>,
     /// A version of its collection under which the document is known to keep its shard key.
     pub(crate) keeps_key_under: Option<u64>,
-    /// As in `EntryBytes`.
-    pub(crate) outgrows_format_30: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,7 +134,6 @@ impl Edit {
             is_replacement: false,
             delta: None,
             keeps_key_under,
-            outgrows_format_30: entry_bytes.outgrows_format_30(),
         };
         Ok((edit, rows))
     }
@@ -321,15 +318,6 @@ impl Data {
 pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Result<IndexKeys, Error> {
     let keys = index.spec.keys(trusted(body))?;
     EntryBytes::new(key.encoded_id()).add(&keys).map(|()| keys)
-}
-
-/// For a document that `outgrows_format_30`, whose build could neither query nor restore it.
-pub(crate) fn check_large_shapes(version: u32) -> Result<(), Error> {
-    let message = "the document's shapes are too large to index until the upgrade is finalised";
-    VersionGate::LARGE_SHAPES
-        .is_open_at(version)
-        .then_some(())
-        .ok_or_else(|| Error::new(Code::ExceededMemoryLimit, message))
 }
 
 /// A version that cannot be indexed has no entries: it will fail the index's build.

@@ -13,23 +13,20 @@ use crate::log::Log;
 
 pub(crate) struct Overfull {
     ids: BTreeSet<CollectionId>,
-    /// Whether `VersionGate::OVERFULL` is known to be open.
-    is_stored: bool,
     due: Instant,
 }
 
 impl Overfull {
     pub(super) fn load(store: &dyn Store, now: Instant) -> Result<Self, StoreError> {
         let ids = store.get(Table::Records, keys::OVERFULL)?.as_deref().map(decode_row).transpose()?;
-        Ok(Self { is_stored: ids.is_some(), ids: ids.unwrap_or_default(), due: now })
+        Ok(Self { ids: ids.unwrap_or_default(), due: now })
     }
 
     pub(crate) fn contains(&self, id: CollectionId) -> bool {
         self.ids.contains(&id)
     }
 
-    pub(crate) fn add(&mut self, log: &mut Log, id: CollectionId, may_store: bool) {
-        self.is_stored |= may_store;
+    pub(crate) fn add(&mut self, log: &mut Log, id: CollectionId) {
         if self.ids.insert(id) {
             self.save(log);
         }
@@ -42,9 +39,7 @@ impl Overfull {
     }
 
     fn save(&self, log: &mut Log) {
-        if self.is_stored {
-            log.put_record(keys::OVERFULL, &self.ids);
-        }
+        log.put_record(keys::OVERFULL, &self.ids);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {

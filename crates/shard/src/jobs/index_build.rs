@@ -23,11 +23,11 @@ use crate::admission::Background;
 use crate::base::halt::{Halt, Result, undecodable_row};
 use crate::base::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::base::wait::LockKey;
+use crate::data::Data;
 use crate::data::collections::{Build, CollectionState, Collections, Index};
 use crate::data::documents::{DocumentScan, Version};
-use crate::data::edit::{check_large_shapes, index_keys};
+use crate::data::edit::index_keys;
 use crate::data::unique::other_holder;
-use crate::data::{Data, version};
 use crate::env::Env;
 use crate::env::budget::{STEP_WORK_MAX, rows_in};
 use crate::jobs::Jobs;
@@ -254,7 +254,7 @@ fn build_step(
     indexes: &[&Index],
     Stretch { documents, following }: Stretch,
 ) -> Result<Stepped, StoreError> {
-    let (spent_before, format) = (env.spent(), version::of_group(log.view(store))?);
+    let spent_before = env.spent();
     for (done, (key, version)) in documents.iter().enumerate() {
         let stop_here = || if done > 0 { Stepped::To(key.clone()) } else { Stepped::Nowhere };
         if env.has_used_slice(spent_before) {
@@ -264,7 +264,7 @@ fn build_step(
         let is_kept = |body: &&Document| collection.shows(body, Timestamp::MAX) || collection.is_arriving(body);
         let Some(body) = version.body.as_ref().filter(is_kept) else { continue };
         let is_copy = collection.is_arriving(body);
-        let listed = match env.metered(|env, _| list_keys(env, collection, indexes, key, body, is_copy, format)) {
+        let listed = match env.metered(|env, _| list_keys(env, collection, indexes, key, body, is_copy)) {
             Ok(listed) => listed,
             Err((index, error)) => return Ok(Stepped::Failed(index, error)),
         };
@@ -307,7 +307,6 @@ fn list_keys<'a>(
     key: &DocumentKey,
     body: &[u8],
     is_copy: bool,
-    format: u32,
 ) -> Result<Vec<(&'a Index, IndexKeys)>, (IndexId, Error)> {
     // A document whose entries are more than a write may make could never be moved, deleted or restored.
     let (meter, mut entry_bytes, mut listed) = (WorkMeter::start(), EntryBytes::new(key.encoded_id()), Vec::new());
@@ -334,9 +333,6 @@ fn list_keys<'a>(
         }
         let added = index_keys(other, key, body).iter().try_for_each(|keys| entry_bytes.add(keys));
         added.and_then(|()| meter.check()).map_err(|error| (indexes[0].id, error))?;
-    }
-    if entry_bytes.outgrows_format_30() && !is_copy {
-        check_large_shapes(format).map_err(|error| (indexes[0].id, error))?;
     }
     env.charge(rows_in(entry_bytes.total()));
     Ok(listed)

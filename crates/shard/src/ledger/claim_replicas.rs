@@ -59,7 +59,6 @@ impl ClaimReplicas {
         claim: &Claim,
     ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
         let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
-        let mut reserved = Vec::new();
         let mut recent = self.recent_rows.peek(&claim.id.session).copied().unwrap_or_default();
         for (place, claim_replica) in ClaimReplica::bucket_of(claim.id.session).into_iter().enumerate() {
             if self.orphan_ranges(claim_replica).is_open {
@@ -70,16 +69,9 @@ impl ClaimReplicas {
                 let (verdict, after) = claim.rule(before);
                 claim_results[place] = Some(verdict);
                 changes.extend((before != Some(after)).then_some((place, claim_replica, after)));
-                if let Some(reservation) = claim.reservation {
-                    let key = keys::reservations(claim_replica, claim.id.session);
-                    let mut all: Reservations = log.view(store).record(&key)?.unwrap_or_default();
-                    all.merge(reservation);
-                    all.prune(after.number());
-                    reserved.push((key, all));
-                }
             }
         }
-        if !changes.is_empty() || !reserved.is_empty() {
+        if !changes.is_empty() {
             log.count_operation();
         }
         for &(place, claim_replica, row) in &changes {
@@ -89,7 +81,6 @@ impl ClaimReplicas {
         if !changes.is_empty() {
             self.recent_rows.insert(claim.id.session, recent, 0);
         }
-        reserved.into_iter().for_each(|(key, all)| log.put_record(key, &all));
         Ok(claim_results)
     }
 

@@ -1,12 +1,8 @@
 //! Requests that wait for the thread. `env::budget` says when they must, and `admission` in what order.
 
-use waybill_protocol::VersionGate;
-use waybill_storage::{Store, StoreError};
-
 use crate::admission::Pressure;
 use crate::admission::demand::{backlog_rank, queues};
 use crate::base::wait::Wait;
-use crate::data::version;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
@@ -35,12 +31,11 @@ impl Scheduler {
         Some(task)
     }
 
-    pub(crate) fn advertise_windows(&mut self, env: &Env, log: &mut Log, store: &dyn Store) -> Result<(), StoreError> {
+    pub(crate) fn advertise_windows(&mut self, env: &Env, log: &mut Log) {
         let (backpressure, now) = (&mut self.waiting.backpressure, env.now().instant);
-        if backpressure.is_due(now) && VersionGate::WINDOWS.is_open_at(version::of_group(log.view(store))?) {
+        if backpressure.is_due(now) {
             backpressure.advertise(now).for_each(|(link, window)| log.notify(link, window));
         }
-        Ok(())
     }
 
     pub(crate) fn pressure(&self, log: &Log) -> Pressure {

@@ -12,10 +12,8 @@ use std::time::Duration;
 
 use bson::oid::ObjectId;
 use bson::rawdoc;
-use waybill_document::{Cap, Code, DOCUMENT_BYTES_MAX, Origin, WorkMeter, trusted};
-use waybill_protocol::{
-    Change, CollectionId, Document, Query, RightOfWay, StatementResult, Target, Timestamp, VersionGate,
-};
+use waybill_document::{Cap, Code, Origin, WorkMeter, trusted};
+use waybill_protocol::{Change, CollectionId, Document, Query, RightOfWay, StatementResult, Target, Timestamp};
 use waybill_storage::{Store, StoreError};
 
 use super::read::id_of;
@@ -25,12 +23,12 @@ use super::statement::ready_search;
 use crate::base::halt::{Halt, Result, fail};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{Progress, Rank, Sweep, Wait};
+use crate::data::Data;
 use crate::data::documents::Version;
 use crate::data::edit::Edit;
 use crate::data::observer::Observer;
 use crate::data::scan::{Visit, in_direction};
 use crate::data::search::{Leg, Search, is_within};
-use crate::data::{Data, version};
 use crate::env::Env;
 use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
@@ -48,8 +46,6 @@ pub(super) struct Room {
     collection: CollectionId,
     evictions: Vec<Edit>,
     is_enough: bool,
-    /// If it is not enough: whether a row may say so.
-    may_store: bool,
 }
 
 impl Room {
@@ -62,7 +58,7 @@ impl Room {
         }
         match self.is_enough {
             true => data.overfull_mut().remove(log, self.collection),
-            false => data.overfull_mut().add(log, self.collection, self.may_store),
+            false => data.overfull_mut().add(log, self.collection),
         }
         self.is_enough
     }
@@ -99,16 +95,7 @@ pub(super) fn positioned(
         }
         None => next_position(env, log, data, txns, context)?,
     };
-    let stored = Cap::with_position(trusted(after), Some(position)).into_bytes();
-    if stored.len() > DOCUMENT_BYTES_MAX
-        && !VersionGate::UNCOUNTED_POSITIONS.is_open_at(version::of_group(log.view(context.store))?)
-    {
-        return Err(fail(
-            Code::BadValue,
-            "a capped collection takes so large a document only once the upgrade is finalised",
-        ));
-    }
-    Ok(stored.into())
+    Ok(Cap::with_position(trusted(after), Some(position)).into_bytes().into())
 }
 
 /// One step's worth of what must go for the collection to be within its cap, with any `new` document. The newest always stays.
@@ -121,17 +108,7 @@ pub(super) fn plan_room(
     new: Option<&Document>,
 ) -> Result<Room> {
     let (evictions, is_enough) = plan_evictions(env, log, data, txns, context, new)?;
-    let may_store = !is_enough && stores_overfull(log, context)?;
-    Ok(Room { collection: context.collection.id(), evictions, is_enough, may_store })
-}
-
-/// Whether an earlier insert may have evictions to come. Without the row, an earlier primary's are unknown.
-pub(super) fn may_owe_room(log: &Log, data: &Data, context: Context<'_>) -> Result<bool> {
-    Ok(data.overfull().contains(context.collection.id()) || !stores_overfull(log, context)?)
-}
-
-fn stores_overfull(log: &Log, context: Context<'_>) -> Result<bool> {
-    Ok(VersionGate::OVERFULL.is_open_at(version::of_group(log.view(context.store))?))
+    Ok(Room { collection: context.collection.id(), evictions, is_enough })
 }
 
 /// Takes a step in each collection whose last insert has not had all its room.

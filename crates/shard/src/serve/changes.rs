@@ -10,8 +10,8 @@ use waybill_storage::Store;
 
 use crate::base::halt::{Result, disk_full};
 use crate::base::wait::{Progress, Wait};
+use crate::data::Data;
 use crate::data::changes::{Changes, SPARE_BYTES_MIN};
-use crate::data::{Data, version};
 use crate::env::Env;
 use crate::log::Log;
 use crate::log::safety::Safety;
@@ -55,8 +55,7 @@ pub(super) fn serve_changes(
             if !adopt.rows.is_empty() && env.spare_bytes() < SPARE_BYTES_MIN {
                 return Err(disk_full());
             }
-            let version = version::of_group(log.view(cached))?;
-            data.changes_mut().adopt(env, log, adopt, version);
+            data.changes_mut().adopt(env, log, adopt);
             env.charge(adopt.rows.len());
             (Reply::Done, Safety::Fresh)
         }

@@ -9,10 +9,10 @@ use waybill_protocol::{Change, Document, Timestamp};
 use crate::base::halt::{Result, conflict, fail};
 use crate::base::keys::{DocumentKey, EntryKey};
 use crate::base::wait::LockKey;
+use crate::data::Data;
 use crate::data::documents::Version;
-use crate::data::edit::{Edit, check_large_shapes};
+use crate::data::edit::Edit;
 use crate::data::unique::other_holder;
-use crate::data::{Data, version};
 use crate::env::Env;
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::Log;
@@ -111,9 +111,6 @@ pub(super) fn checked_edit(
             data.plan_edit(env, log, context.collection, key, before, after)?
         }
     };
-    if edit.outgrows_format_30 {
-        check_large_shapes(version::of_group(log.view(context.store))?)?;
-    }
     for change in edit.entries.iter().filter(|change| change.unique) {
         txns.locks().check_free(LockKey::unique(&change.entry), context.attempt)?;
     }

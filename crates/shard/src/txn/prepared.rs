@@ -467,7 +467,6 @@ impl Transactions {
         mut prepared: PreparedTransaction,
         edits: Vec<FinishedEdit>,
         mut pinned: Vec<DocumentKey>,
-        logs_pinned_keys: bool,
     ) {
         let (attempt, prepared_at) = (prepared.participant_list.attempt, prepared.prepared_at);
         let mut shares = std::mem::take(&mut prepared.shares);
@@ -492,7 +491,7 @@ impl Transactions {
         let record = Record {
             participant_list: (&prepared.participant_list).into(),
             prepared_at,
-            stage: match prepared.pinned_keys.as_ref().filter(|_| logs_pinned_keys) {
+            stage: match &prepared.pinned_keys {
                 Some(keys) => Stage::PreparedWithPinnedKeys(prepare, keys.clone()),
                 None => Stage::Prepared(prepare),
             },

@@ -3,9 +3,7 @@
 //! Invariant: the group votes once on each transaction ID, by whichever of a prepare, a commit or a refusal is staged
 //! first. Every vote is looked up before anything else is checked, and is sent only once it is majority-committed.
 
-use waybill_protocol::{
-    AbortReason, Attempt, ParticipantList, Prepare, Receipt, Rule, SessionId, TransactionId, VersionGate, Vote,
-};
+use waybill_protocol::{AbortReason, Attempt, ParticipantList, Prepare, Receipt, Rule, SessionId, TransactionId, Vote};
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{Result, disk_full};
@@ -15,7 +13,6 @@ use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
 use crate::data::changes::Author;
 use crate::data::observer::Observer;
-use crate::data::version;
 use crate::env::Env;
 use crate::env::budget::TRANSACTION_BYTES_PER_ROW;
 use crate::ledger::Ledger;
@@ -48,8 +45,6 @@ impl Transactions {
             earlier.is_none() || !Rule::WriteOnceVote.holds(),
             "{id:?} got a vote for {attempt:?}, after one for {earlier:?}"
         );
-        let logs_pinned_keys =
-            !prepare.pins.is_empty() && VersionGate::PINNED_KEYS.is_open_at(version::of_group(log.view(store))?);
         let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
         env.charge(writes.bytes / TRANSACTION_BYTES_PER_ROW);
         let pins = pinned(prepare).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
@@ -108,7 +103,6 @@ impl Transactions {
             PreparedTransaction { rows, shares, receipt, locks, is_contended, pinned_keys, given_session, ..prepared },
             edits,
             pinned,
-            logs_pinned_keys,
         );
         Ok(Vote::Prepared { participant_list, time })
     }

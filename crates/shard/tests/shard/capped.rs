@@ -23,12 +23,6 @@ fn full_log() -> Primary {
     primary
 }
 
-fn finalised(mut primary: Primary) -> Primary {
-    primary.shard.tune(&ShardConfig { rows_per_turn: 64, required_format: NEWEST_FORMAT, ..ShardConfig::default() });
-    primary.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
-    primary
-}
-
 /// It leaves room for ten entries.
 fn report() -> Change {
     insert(rawdoc! { "_id": -1, "text": "x".repeat(((ENTRIES - 12) * ENTRY_BYTES) as usize) })
@@ -97,7 +91,7 @@ fn of_two_upserts_with_long_searches_one_inserts() {
 
 #[test]
 fn a_successor_makes_the_rest_of_the_room_unasked() {
-    let mut primary = finalised(full_log());
+    let mut primary = full_log();
     let request = primary.alone(report());
     primary.send(request);
     while ids(&mut primary, rawdoc! { "_id": -1 }).is_empty() {
@@ -147,7 +141,7 @@ fn an_upsert_of_the_oldest_match_ends_beside_inserts_that_evict_it() {
 
 #[test]
 fn a_late_copy_of_an_insert_evicts_nothing() {
-    let mut primary = finalised(full_log());
+    let mut primary = full_log();
     let request = primary.alone(insert(rawdoc! { "_id": ENTRIES }));
     primary.call(request.clone()).unwrap();
     primary.write(update(rawdoc! { "_id": ENTRIES }, rawdoc! { "$set": { "text": "x".repeat(100) } }));
@@ -156,9 +150,7 @@ fn a_late_copy_of_an_insert_evicts_nothing() {
 }
 
 #[test]
-fn the_largest_document_waits_for_the_end_of_an_upgrade() {
-    let largest = || insert(rawdoc! { "_id": -1, "text": "x".repeat(waybill_document::DOCUMENT_BYTES_MAX - 25) });
-    let mut primary = full_log();
-    assert!(primary.write(largest()).is_error());
-    assert!(!finalised(primary).write(largest()).is_error());
+fn the_largest_document_is_stored_with_its_position() {
+    let largest = insert(rawdoc! { "_id": -1, "text": "x".repeat(waybill_document::DOCUMENT_BYTES_MAX - 25) });
+    assert!(!full_log().write(largest).is_error());
 }

@@ -59,15 +59,11 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     take_lifetime(&mut call.arguments, &mut options)?;
     // A restore gives the options as they were stored.
     let sorts = if checks_nesting {
-        call.arguments.optional::<bool>(MetaField::KEEP_ORDER.as_str())?.map(|keeps| !keeps)
+        !call.arguments.optional::<bool>(MetaField::KEEP_ORDER.as_str())?.unwrap_or(false)
     } else {
-        Some(call.arguments.flag(MetaField::MARK)?)
+        call.arguments.flag(MetaField::MARK)?
     };
     call.finish_arguments()?;
-    let sorts = match sorts {
-        Some(sorts) => sorts,
-        None => operation.sorts_by_default(&options).await?,
-    };
     let options = MetaField::marking(&options, sorts).into_bytes().into();
     if checks_nesting {
         operation.create_with_options(&namespace, options).await

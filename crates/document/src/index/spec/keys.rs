@@ -27,13 +27,11 @@ pub struct IndexKeys {
     pub work: usize,
     /// The part of that which was drawn from the allowance for risen prices.
     pub excused_work: usize,
-    /// What it took in format 30.
-    pub former_work: usize,
 }
 
 impl IndexKeys {
     fn none_after(meter: &work::WorkMeter) -> Self {
-        Self { work: meter.read(), excused_work: meter.excused(), former_work: meter.former(), ..Self::default() }
+        Self { work: meter.read(), excused_work: meter.excused(), ..Self::default() }
     }
 }
 

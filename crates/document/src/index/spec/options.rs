@@ -34,7 +34,7 @@ impl IndexSpec {
         Ok(index)
     }
 
-    /// As a finalised cluster builds it. Only the keys of text and wildcard indexes have changed.
+    /// As a new index is built. Only the keys of text and wildcard indexes have changed.
     pub fn with_latest_keys(self) -> Result<Self> {
         let latest = if self.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
         self.with_key_version(latest)

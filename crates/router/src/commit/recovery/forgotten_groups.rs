@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Term, VersionGate, request};
+use waybill_protocol::{GroupId, Term, request};
 
 use super::Coordinator;
 use crate::error::Cause;
@@ -25,13 +25,10 @@ pub(crate) struct CompleteIn(AtomicU64);
 impl Coordinator {
     /// For a group that is joining. Only the `elder` must answer.
     pub(crate) async fn make_groups_known(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
-        if VersionGate::KNOWN_GROUPS.is_open_at(self.cluster_version().await?) {
-            let others = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data).map(|it| it.id);
-            let request = request::KnownGroups(self.directory().groups());
-            self.call_each(&Vec::from_iter(others.chain([newcomer])), |_| request.clone()).detach();
-            self.call(elder, request, None).await?;
-        }
-        Ok(())
+        let others = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data).map(|it| it.id);
+        let request = request::KnownGroups(self.directory().groups());
+        self.call_each(&Vec::from_iter(others.chain([newcomer])), |_| request.clone()).detach();
+        self.call(elder, request, None).await.map(drop)
     }
 
     /// Why any ID may have committed in a group that this router has not listed. It stores nothing.
@@ -56,21 +53,16 @@ impl Coordinator {
     async fn name_missing_group(&self) -> Result<Option<String>, Cause> {
         loop {
             let listed = self.directory().groups();
-            let known = try_join_all(listed.iter().map(|&group| self.groups_known_to(group))).await?.concat();
+            let known =
+                try_join_all(listed.iter().map(|&group| self.call(group, request::KnownGroups(Vec::new()), None)))
+                    .await?
+                    .concat();
             match known.into_iter().find(|group| *group != GroupId::CATALOG && !listed.contains(group)) {
                 // It has just been listed, and may know of others.
                 Some(group) if self.find_groups(&[group]).await? => {}
                 Some(group) => return Ok(Some(GroupEntry::name_of(group))),
                 None => return Ok(listed.is_empty().then(|| "the first group".to_owned())),
             }
-        }
-    }
-
-    /// By its own version, since the catalog may have forgotten the cluster's too.
-    async fn groups_known_to(&self, group: GroupId) -> Result<Vec<GroupId>, Cause> {
-        match VersionGate::KNOWN_GROUPS.is_open_at(self.version_of(group).await?) {
-            true => self.call(group, request::KnownGroups(Vec::new()), None).await,
-            false => Ok(Vec::new()),
         }
     }
 

@@ -8,7 +8,7 @@ use waybill_document::{
     Code, DOCUMENT_BYTES_MAX, Environment, Filter, PARSED_GROWTH, PatternMeter, Pipeline, Variables, field,
     may_be_random, trusted,
 };
-use waybill_protocol::{Document, VersionGate};
+use waybill_protocol::Document;
 
 use crate::changes::{Part, ResumeToken};
 use crate::error::Cause;
@@ -28,7 +28,6 @@ pub(super) struct Output {
     filter: Option<Filter>,
     filter_bytes: usize,
     may_split: bool,
-    has_digests: bool,
 }
 
 impl Output {
@@ -44,8 +43,6 @@ impl Output {
         if names().any(|name| name == SPLIT) {
             return Err(Cause::new(Code(7182802), format!("{SPLIT} can only be used once, as the last stage")));
         }
-        let has_digests =
-            split.is_some() && VersionGate::FRAGMENT_DIGESTS.is_open_at(operation.worker.cluster_version().await?);
         let bound = bind(&Variables::new(None, operation.time())?, stages)?;
         let environment = Environment {
             resources: operation.resources(),
@@ -70,7 +67,7 @@ impl Output {
             Filter::parse(&operation.collation.unwrap_or_default().attach(&written)).ok().filter(Filter::is_plain);
         let filter_bytes = filter.as_ref().map_or(0, |_| PARSED_GROWTH * written.as_bytes().len() + patterns.bytes());
         let pipeline = (!stages.is_empty()).then_some(pipeline);
-        Ok(Self { pipeline, filter, filter_bytes, may_split: split.is_some(), has_digests })
+        Ok(Self { pipeline, filter, filter_bytes, may_split: split.is_some() })
     }
 
     /// The pipeline counts its own.
@@ -132,7 +129,7 @@ impl Output {
         let (mut fragments, mut so_far) = (Vec::new(), SipHasher13::new_with_keys(0, bodies.len() as u64));
         for (number, body) in (1..Part::WHOLE.0).zip(&bodies) {
             let mut token = token.with(if usize::from(number) == bodies.len() { Part::WHOLE } else { Part(number) });
-            if self.has_digests && token.is_inside_event() {
+            if token.is_inside_event() {
                 so_far.write(body.as_bytes());
                 token.digest = Some(so_far.finish());
             }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    ChangeHistory, ChangePage, CollectionId, GroupId, HistoryNonce, Position, Timestamp, VersionGate, decode, request,
+    ChangeHistory, ChangePage, CollectionId, GroupId, HistoryNonce, Position, Timestamp, decode, request,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -112,15 +112,13 @@ impl Changes {
     }
 
     /// Takes on a closed group's rows. Their keys name that group, so a repeat changes nothing.
-    pub(crate) fn adopt(&mut self, env: &Env, log: &mut Log, request: &request::AdoptChanges, version: u32) {
+    pub(crate) fn adopt(&mut self, env: &Env, log: &mut Log, request: &request::AdoptChanges) {
         let request::AdoptChanges { rows, complete_from } = request;
         let Some(history) = self.history.as_mut().filter(|history| history.extent().is_some()) else { return };
         let bytes = rows.iter().map(|(position, row)| put_row(log, position, row.clone())).sum();
         if let Some((last, _)) = rows.last() {
             history.note_adopted(last.time, bytes);
-            if VersionGate::INHERITANCES.is_open_at(version) {
-                history.allow_for_adopted(log, last.time, bytes);
-            }
+            history.allow_for_adopted(log, last.time, bytes);
         }
         history.begin_at(env, log, *complete_from);
     }
