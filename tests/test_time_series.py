@@ -178,6 +178,18 @@ def test_a_views_filter_is_sorted_unless_the_view_computes_the_meta_field(db):
 
 
 @pytest.mark.waybill_only
+@pytest.mark.parametrize("stage", [
+    {"$project": {"reefer": {"site": 1, "checked": NOW}}},
+    {"$project": {"reefer.site": 1, "reefer.checked": None}},
+    {"$unwind": {"path": "$celsius", "includeArrayIndex": "reefer.checked"}},
+])
+def test_a_view_that_adds_to_the_meta_field_finds_what_it_shows(db, stage):
+    db.create_collection("readings", timeseries=SERIES).insert_one({"at": NOW, "reefer": {"site": "oslo"}, "celsius": [4]})
+    view = db.create_collection("view", viewOn="readings", pipeline=[stage])
+    assert [len(list(view.find({"reefer": {test: view.find_one()["reefer"]}}))) for test in ("$eq", "$ne")] == [1, 0]
+
+
+@pytest.mark.waybill_only
 def test_the_event_of_a_series_creation_makes_a_copy(db):
     with db.watch(show_expanded_events=True) as stream:
         readings = db.create_collection("readings", timeseries=SERIES)
