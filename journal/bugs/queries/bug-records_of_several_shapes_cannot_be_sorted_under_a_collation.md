@@ -1,6 +1,6 @@
 # Records of several shapes cannot be sorted under a collation
 
-*2027-01-09 · queries · open*
+*2027-01-10 · queries · fixed*
 
 **Found by** the independent check of the last fixes, 2027-01-09. 0.3.0 does not have it.
 
@@ -11,6 +11,6 @@
 **What was tried.** Three rules for these keys, each of which refused some list that the one before had taken: [the whole item](bug-best_scores_fail_beside_long_texts_under_a_collation.md), [its first value](bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md), and this.
 It stays because the one before could reorder equal records, which is worse. It was found after the server had been frozen for its last checks.
 
-**Left to try.** Key the record itself, cut after that many values, so that names and types count as they do in a comparison.
+**Fix.** A value's key now has the types and names on the way to it, and the end of a record has one too, so keys order as comparisons do. A long run of ties is keyed again by its next values, twice as many each time, unless its records are all the same bytes.
 
-**Test.** The script.
+**Test.** `test_records_of_several_shapes_are_sorted_under_a_collation` in `tests/test_collated_keys.py`.

@@ -16,12 +16,7 @@ const ITEM_BYTES: usize = 4;
 pub(crate) fn sort_list<T>(items: &mut [T], value_of: impl Fn(&T) -> Value<'_>) {
     let bytes = contractible_bytes(items, &value_of);
     if items.len() >= KEYED_LENGTH_MIN && (1..=KEYED_BYTES_MAX).contains(&bytes) {
-        let count = leaves_worth_keying(items, &value_of);
-        items.sort_by_cached_key(|item| {
-            let value = value_of(item);
-            let keys = || Vec::from_iter(first_leaves(value, count).into_iter().map(key::of));
-            (value.kind.rank(), value.is_collatable().then(keys))
-        });
+        sort_by_leaves(items, &value_of, 0);
     }
     sparing(bytes, || items.sort_by(|a, b| value_of(a).compare(value_of(b))));
 }
@@ -45,31 +40,79 @@ pub(crate) fn sort_distinct<T>(items: &mut Vec<T>, value_of: impl Fn(&T) -> Valu
     sparing(contractible_bytes(items, &value_of), || items.dedup_by(|a, b| value_of(a).equals(value_of(b))));
 }
 
-/// The same for every item, so that equal ones have equal keys.
-fn leaves_worth_keying<T>(items: &[T], value_of: impl Fn(&T) -> Value<'_>) -> usize {
-    let mut bytes_by_place = [0; KEYED_LEAVES_MAX];
-    for item in items {
-        let leaves = first_leaves(value_of(item), KEYED_LEAVES_MAX);
-        bytes_by_place.iter_mut().zip(leaves).for_each(|(bytes, leaf)| *bytes += leaf.bytes.len());
+/// Puts items whose first `done` leaves are alike in the order of the next few, and then each long run of ties by further ones.
+fn sort_by_leaves<T>(items: &mut [T], value_of: &impl Fn(&T) -> Value<'_>, done: usize) {
+    let wanted = done..done + leaves_worth_keying(items, value_of, done);
+    let key_of = |item: &T| {
+        let leaves = first_leaves(value_of(item), wanted.end).into_iter().skip(wanted.start);
+        Vec::from_iter(leaves.map(|Leaf { way, value }| (way, value.map(key::of))))
+    };
+    let keys = Vec::from_iter(items.iter().map(key_of));
+    let mut order = Vec::from_iter(0..items.len());
+    order.sort_by_key(|&place| &keys[place]);
+    let mut ranks = vec![0; items.len()];
+    order.iter().enumerate().for_each(|(rank, &place)| ranks[place] = rank);
+    for place in 0..items.len() {
+        while ranks[place] != place {
+            let rank = ranks[place];
+            items.swap(place, rank);
+            ranks.swap(place, rank);
+        }
     }
-    let fits = |count: &usize| bytes_by_place[..*count].iter().sum::<usize>() <= KEYED_BYTES_PER_ITEM * items.len();
-    (2..=KEYED_LEAVES_MAX).take_while(fits).last().unwrap_or(1)
+    let mut rest = items;
+    for ties in order.chunk_by(|&one, &other| keys[one] == keys[other]) {
+        let run = rest.split_off_mut(..ties.len()).expect("there is a place for each item");
+        let is_long = run.len() >= KEYED_LENGTH_MIN && keys[ties[0]].len() == wanted.len();
+        if is_long && run.iter().any(|item| value_of(item).bytes != value_of(&run[0]).bytes) {
+            sort_by_leaves(run, value_of, wanted.end);
+        }
+    }
 }
 
-fn first_leaves(value: Value, count: usize) -> Vec<Value> {
-    fn gather<'a>(value: Value<'a>, count: usize, leaves: &mut Vec<Value<'a>>) {
+/// After the first `done`. It is the same for every item, so that equal ones have equal keys.
+fn leaves_worth_keying<T>(items: &[T], value_of: impl Fn(&T) -> Value<'_>, done: usize) -> usize {
+    // Each round walks over the earlier leaves again, so it takes as many more.
+    let (least, most) = (done.max(1), done.max(KEYED_LEAVES_MAX));
+    let mut bytes_by_place = vec![0; most];
+    for item in items {
+        let leaves = first_leaves(value_of(item), done + most).into_iter().skip(done);
+        bytes_by_place
+            .iter_mut()
+            .zip(leaves)
+            .for_each(|(bytes, leaf)| *bytes += leaf.value.map_or(0, |it| it.bytes.len()));
+    }
+    let mut room = (KEYED_BYTES_PER_ITEM * items.len()) as isize;
+    let fitting = bytes_by_place.iter().take_while(|&&bytes| {
+        room -= bytes as isize;
+        room >= 0
+    });
+    fitting.count().max(least)
+}
+
+/// A value that is no container, or the end of a container.
+struct Leaf<'a> {
+    /// The type and the name of each element that begins here, outermost first, which a comparison reads before the value.
+    way: Vec<u8>,
+    value: Option<Value<'a>>,
+}
+
+fn first_leaves(value: Value, count: usize) -> Vec<Leaf> {
+    fn gather<'a>(value: Value<'a>, mut way: Vec<u8>, count: usize, leaves: &mut Vec<Leaf<'a>>) {
         if !value.is_container() {
-            return leaves.push(value);
+            return leaves.push(Leaf { way, value: Some(value) });
         }
-        let mut elements = value.elements();
-        while leaves.len() < count
-            && let Some(element) = elements.next()
-        {
-            gather(element.value, count, leaves);
+        for element in value.present_elements() {
+            if leaves.len() == count {
+                return;
+            }
+            way.push(element.value.kind.rank());
+            way.extend(element.name.iter().filter(|_| !value.is_array()).chain(&[0]));
+            gather(element.value, std::mem::take(&mut way), count, leaves);
         }
+        leaves.extend((leaves.len() < count).then_some(Leaf { way, value: None }));
     }
     let mut leaves = Vec::new();
-    gather(value, count, &mut leaves);
+    gather(value, vec![value.kind.rank()], count, &mut leaves);
     leaves
 }
 
