@@ -1,11 +1,12 @@
 """Keys that a collation makes equal, in upserts, twins and moves."""
 
+import hashlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
 import pytest
 from bson import MinKey
-from harness import fails
+from harness import TRANSIENT, fails
 
 pytestmark = pytest.mark.waybill_only
 
@@ -39,6 +40,43 @@ def test_racing_upserts_of_one_key_make_one_document_however_they_spell_it(db, k
         for number in range(20):
             list(pool.map(visit, [f"{name}{number}" for name in ("oslo", "OSLO", "oslo", "Oslo")]))
     assert [pallet["visits"] for pallet in pallets.find()] == [4] * 20
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("key", [None, "_id", "site"])
+@pytest.mark.parametrize("method", ["update_one", "update_many", "find_one_and_update"])
+def test_a_transactions_upsert_conflicts_with_another_spelling_that_came_after_its_snapshot(db, key, method):
+    pallets = two_ranges(db, key) if key else db.create_collection("pallets")
+
+    def visit(name, session=None):
+        getattr(pallets, method)({"_id": name}, {"$inc": {"visits": 1}}, upsert=True, collation=CASELESS, session=session)
+
+    with db.client.start_session() as session:
+        session.start_transaction()
+        assert pallets.find_one(session=session) is None
+        visit("oslo")
+        with fails(112, TRANSIENT):
+            visit("OSLO", session)
+        session.abort_transaction()
+        session.with_transaction(lambda it: visit("OSLO", it))
+    assert list(pallets.find()) == [{"_id": "oslo", "visits": 2}]
+
+
+def test_a_capped_collection_takes_a_collated_upsert_by_id(db):
+    log = db.create_collection("log", capped=True, size=4096)
+    for name in ("oslo", "OSLO"):
+        log.update_one({"_id": name}, {"$inc": {"visits": 1}}, upsert=True, collation=CASELESS)
+    assert list(log.find()) == [{"_id": "oslo", "visits": 2}]
+
+
+@pytest.mark.parametrize("alike", [0, 9, 40])
+def test_records_of_several_shapes_are_sorted_under_a_collation(db, alike):
+    start, names = {f"n{place}": 0 for place in range(alike)}, ["email", "phone", "url"]
+    records = [{**start, names[number % 3]: hashlib.sha256(bytes(number)).hexdigest()} for number in range(3000)]
+    lists = db.create_collection("lists", collation={"locale": "es"})
+    lists.insert_one({"records": records})
+    found = lists.aggregate([{"$project": {"records": {"$sortArray": {"input": "$records", "sortBy": 1}}}}]).next()
+    assert found["records"] == sorted(records, key=lambda record: list(record.items()))
 
 
 def test_racing_upserts_by_the_shard_keys_subdocument_make_one_document(db):
