@@ -91,6 +91,39 @@ def test_no_filter_or_hint_sees_a_position(db):
         jobs.find_one(hint=[(position, 1)])
 
 
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("value", ["bay 7", 1 << 40])
+def test_no_write_gives_a_capped_collection_a_field_named_like_its_position(db, value):
+    jobs, own = db.create_collection("jobs", capped=True, size=1 << 20), {"\x01position": value}
+    jobs.insert_one({"_id": 1})
+    db.source.insert_one({"_id": 1, "n": 1})
+    for write in [
+        lambda: jobs.insert_one({"_id": 2, **own}),
+        lambda: jobs.replace_one({"_id": 1}, own),
+        lambda: jobs.update_many({}, {"$set": own}),
+        lambda: jobs.find_one_and_update({"_id": 1}, [{"$set": own}]),
+        lambda: jobs.update_one({"_id": 2}, {"$setOnInsert": own}, upsert=True),
+        lambda: db.source.aggregate([{"$set": own}, {"$merge": "jobs"}]),
+        lambda: db.source.aggregate([{"$set": {"_id": 2, **own}}, {"$merge": "jobs"}]),
+    ]:
+        with fails(2):
+            write()
+    restored = db.command("insert", "jobs", documents=[{"_id": 3, "\x01position": "bay 7"}], allowTwins=True)
+    assert restored["writeErrors"][0]["code"] == 2 and list(jobs.find()) == [{"_id": 1}]
+
+
+@pytest.mark.waybill_only
+def test_an_ordinary_collection_shows_a_field_with_a_hidden_name_or_fails(db):
+    claims, own = indexed(db.claims, a="box"), {"_id": "b", "\x01position": 7, "title": "crate", "\x01textScore": 9}
+    with claims.watch() as stream:
+        claims.insert_one(own)
+        assert stream.next()["fullDocument"] == claims.find_one(CRATE) == own
+    with fails(2):
+        claims.find_one(CRATE, {"score": SCORE})
+    with fails(2):
+        claims.insert_one({"_id": "c", "\x01position": 1 << 40})
+
+
 def test_a_hint_sees_only_the_listed_indexes_of_a_time_series(db):
     readings = db.create_collection("readings", timeseries={"timeField": "at"})
     readings.insert_one({"_id": 1, "at": datetime.datetime(2026, 3, 1)})

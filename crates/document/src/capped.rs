@@ -6,8 +6,8 @@
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 
 use crate::{
-    DOCUMENT_BYTES_MAX, IndexSpec, Result,
-    value::{Value, ValueBuf, Writer},
+    DOCUMENT_BYTES_MAX, Error, IndexSpec, Result,
+    value::{Kind, Value, ValueBuf, Writer},
 };
 
 /// The most that a collection holds. An insert that passes either limit removes the oldest documents.
@@ -76,6 +76,22 @@ impl Cap {
 
     pub fn position(document: &RawDocument) -> Option<i64> {
         Value::from(document).get(Self::POSITION).integer()
+    }
+
+    /// Whether it has a position as `with_position` writes one. That is all that a change stream can tell by.
+    pub fn is_positioned(document: &RawDocument) -> bool {
+        let second = Value::from(document).elements().nth(1);
+        second.is_some_and(|it| it.name == Self::POSITION.as_bytes() && it.value.kind == Kind::Long)
+    }
+
+    /// Whether it has a field that `with_position` would discard. A `restored` one brings its position.
+    pub fn has_clashing_field(document: &RawDocument, is_restored: bool) -> bool {
+        let named = Value::from(document).elements().filter(|element| element.name == Self::POSITION.as_bytes());
+        named.count() > usize::from(is_restored && Self::position(document).is_some())
+    }
+
+    pub fn clash() -> Error {
+        error!(BadValue, "the field name {:?} is reserved for the order of a capped collection", Self::POSITION)
     }
 
     /// Whether a stored document is within the limit on size, as its clients see it.

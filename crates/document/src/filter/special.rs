@@ -135,6 +135,11 @@ impl Specials {
 
     /// `shown` with a field for each measure of `document`, and without its position. Nothing if that changes nothing.
     pub(super) fn measured(&self, document: Value, shown: Value) -> Result<Option<RawDocumentBuf>> {
+        if !self.measures.is_empty()
+            && let Some((name, _)) = shown.fields().find(|(name, _)| Measure::of_field(name).is_some())
+        {
+            bail!(BadValue, "a match has a field named {name:?}, which a search needs for its scores and distances");
+        }
         let mut measured = self.hides_positions.then(|| Cap::with_position(crate::trusted(shown.bytes), None));
         for &measure in &self.measures {
             let value = match (measure, &self.text, &self.near) {

@@ -287,7 +287,7 @@ fn show_document(
     for (name, side) in [(cstr!("fullDocument"), after), (cstr!("fullDocumentBeforeChange"), (before, record.before))] {
         match side {
             (FullDocument::Off, _) => {}
-            (_, Some(document)) if !presentation.is_for_backup && Cap::position(trusted(document)).is_some() => {
+            (_, Some(document)) if !presentation.is_for_backup && Cap::is_positioned(trusted(document)) => {
                 event.append(name, Cap::with_position(trusted(document), None))
             }
             (_, Some(document)) => event.append(name, trusted(document)),

@@ -83,6 +83,9 @@ pub(super) fn positioned(
     before: &Version,
     after: &Document,
 ) -> Result<Document> {
+    if Cap::has_clashing_field(trusted(after), origin == Origin::Restored) {
+        return Err(Cap::clash().into());
+    }
     let earlier = before.body.as_ref().filter(|body| context.collection.shows(body, Timestamp::MAX));
     let kept = earlier.or((origin == Origin::Restored).then_some(after)).and_then(|it| Cap::position(trusted(it)));
     let position = match kept {

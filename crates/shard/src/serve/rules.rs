@@ -3,7 +3,7 @@
 //! Invariant: a document is stored only by an edit from `checked_edit`, which takes only what is `Validated`. Two things do without.
 //! A move copies what another group has checked, and an increment is shared only if no rule could depend on it; see `txn::escrow`.
 
-use waybill_document::{Code, Error, Origin, check_stored_as, trusted};
+use waybill_document::{Cap, Code, Error, Origin, check_stored_as, trusted};
 use waybill_protocol::{Change, Document, Timestamp};
 
 use crate::base::halt::{Result, conflict, fail};
@@ -94,6 +94,14 @@ pub(super) fn checked_edit(
     let after = match after.map(|after| after.body) {
         Some(after) if context.collection.cap.is_some() => {
             Some(super::capped::positioned(env, log, data, txns, origin, context, &before, &after)?)
+        }
+        // A change stream would take the field for a position, and hide it.
+        Some(after)
+            if Cap::is_positioned(trusted(&after))
+                && origin == Origin::Written
+                && !before.body.as_ref().is_some_and(|body| Cap::is_positioned(trusted(body))) =>
+        {
+            return Err(Cap::clash().into());
         }
         after => after,
     };
