@@ -3,7 +3,7 @@
 from datetime import datetime
 
 import pytest
-from harness import eventually, fails, shard
+from harness import as_a_tool, eventually, fails, shard
 
 OLD = [{"_id": day, "at": datetime(2020, 1, day)} for day in range(1, 6)]
 
@@ -19,15 +19,30 @@ def await_two_passes(db):
         eventually(lambda: db.witness.count_documents({}) == 0, "a pass of expiry")
 
 
+def restore_copy(collection, name, unique=False):
+    index = {"key": {"at": 1}, "name": name, "unique": unique, "expireAfterSeconds": 60}
+    as_a_tool(collection.database, {"createIndexes": collection.name, "indexes": [index]})
+
+
+@pytest.mark.waybill_only
+def test_no_client_gives_a_lifetime_to_an_index_that_is_named_like_a_copy(db):
+    with fails(67):
+        db.clicks.create_index("at", name="clicks.conversion", expireAfterSeconds=60)
+    db.clicks.create_index("at", name="clicks.conversion")
+    with fails(67):
+        change(db.clicks, "clicks.conversion", expireAfterSeconds=60)
+    assert "expireAfterSeconds" not in db.clicks.index_information()["clicks.conversion"]
+
+
 @pytest.mark.waybill_only
 def test_neither_a_hashed_index_nor_a_copy_that_an_earlier_release_left_expires_anything(db):
     db.hashed.create_index([("at", "hashed")], expireAfterSeconds=60)
-    db.orphaned.create_index("at", name="age.conversion", unique=True, expireAfterSeconds=60)
-    db.swapped_and_orphaned.create_index("at", name="at_1.conversion", expireAfterSeconds=60)
-    db.named_and_orphaned.create_index("at", name="age.conversion", expireAfterSeconds=60)
+    restore_copy(db.orphaned, "age.conversion", unique=True)
+    restore_copy(db.swapped_and_orphaned, "at_1.conversion")
+    restore_copy(db.named_and_orphaned, "age.conversion")
     for name, is_swapped in [("beside", False), ("swapped", True)]:
         db[name].create_index("at", name="age", unique=is_swapped, expireAfterSeconds=2**31 - 1)
-        db[name].create_index("at", name="age.conversion", unique=not is_swapped, expireAfterSeconds=60)
+        restore_copy(db[name], "age.conversion", unique=not is_swapped)
     names = db.list_collection_names()
     for name in names:
         db[name].insert_many(OLD)

@@ -18,7 +18,9 @@ NAME = "at_1" if IS_CONTROL else "ttl"
 def finding():
     with (old_cluster if OLD else Cluster)(groups=1, cache_mib=64) as cluster:
         scans = cluster.client().freight.scans
-        scans.create_index("at", name=NAME if OLD else f"{NAME}.conversion", expireAfterSeconds=HOUR)
+        index = {"key": {"at": 1}, "name": NAME if OLD else f"{NAME}.conversion", "expireAfterSeconds": HOUR}
+        permit = {} if OLD else {"permit": scans.database.command("getPermit")["permit"]}
+        scans.database.command("createIndexes", "scans", indexes=[index], **permit)
         if OLD:
             scans.insert_many({"_id": number, "at": ago(-number)} for number in range(50_000))
             assert is_refused(lambda: scans.database.command("collMod", "scans", index={"name": NAME, "unique": True}, maxTimeMS=50))

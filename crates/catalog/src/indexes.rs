@@ -17,6 +17,7 @@ use crate::packing::{packed, unpacked};
 use crate::{CollectionEntry, Withdrawal};
 
 const INDEXES_MAX: usize = 64;
+const UNIQUE_REFUSAL: &str = "the unique index";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexEntry {
@@ -107,6 +108,9 @@ impl CollectionEntry {
                 {
                     let message = "The _id index takes no options: 'unique' and others are not valid for it";
                     return Err(Error::new(Code::InvalidIndexSpecificationOption, message));
+                }
+                if spec.pinned_global() == Some(true) {
+                    return Err(global_id_refusal());
                 }
                 if spec.collation() != default {
                     return Err(Error::new(Code::BadValue, "The _id index must have the collection's collation"));
@@ -394,6 +398,16 @@ pub(crate) fn secondary_among<'a>(indexes: &'a [IndexEntry], options: &bson::Raw
     indexes.get(usize::from(collated_id_index(indexes).is_some()) + own.count()..).unwrap_or_default()
 }
 
+pub(crate) fn global_id_refusal() -> Error {
+    Error::unsupported("a global index on _id; filter by the shard key too")
+}
+
+/// The feature that a refusal of a unique index names, if the shard key is what stood in its way.
+pub fn missing_uniqueness(error: &Error) -> Option<&'static str> {
+    let is_refusal = matches!(error.code, Code::CannotCreateIndex | Code::InvalidOptions);
+    (is_refusal && error.message.starts_with(UNIQUE_REFUSAL)).then_some("a unique index across shards")
+}
+
 fn check_room(present: &[(IndexId, IndexSpec)]) -> Result<()> {
     if present.len() < INDEXES_MAX {
         return Ok(());
@@ -458,8 +472,8 @@ fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {
 
 fn unique_needs_prefix(spec: &IndexSpec, key: &KeyPattern) -> String {
     if !spec.is_plain() {
-        return format!("the unique index {} of a sharded collection must have the simple collation", spec.name());
+        return format!("{UNIQUE_REFUSAL} {} of a sharded collection must have the simple collation", spec.name());
     }
     let paths: Vec<_> = key.paths().collect();
-    format!("the unique index {} must begin with the shard key's fields ({})", spec.name(), paths.join(", "))
+    format!("{UNIQUE_REFUSAL} {} must begin with the shard key's fields ({})", spec.name(), paths.join(", "))
 }

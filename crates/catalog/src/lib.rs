@@ -45,7 +45,7 @@ pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
 pub use group::{GroupEntry, Standing};
-pub use indexes::{IndexChoice, IndexEntry};
+pub use indexes::{IndexChoice, IndexEntry, missing_uniqueness};
 pub use key_zones::{Misplaced, ZoneHeirs, ZoneMap, ZonePart, ZoneRange, may_share_values};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;

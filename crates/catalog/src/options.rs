@@ -131,6 +131,9 @@ impl CollectionEntry {
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
         let id = self.find_index(choice)?.map_or(IndexId::PRIMARY, |index| index.id);
         let Some(index) = next.indexes.iter_mut().find(|index| index.id == id) else {
+            if field(trusted(changes), "global").is_some() {
+                return Err(crate::indexes::global_id_refusal());
+            }
             return Err(Error::new(Code::BadValue, "the _id index cannot be hidden, and cannot expire documents"));
         };
         let changed = shared(&overlaid(trusted(&index.spec), trusted(changes)));

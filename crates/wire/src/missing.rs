@@ -91,7 +91,7 @@ impl Service {
 impl Connection {
     /// For any error of a command, or of one of a batch's statements.
     pub(crate) fn note_if_missing(&self, command: &str, database: &str, error: &Error) {
-        let feature = match error.missing_feature() {
+        let feature = match error.missing_feature().or_else(|| waybill_catalog::missing_uniqueness(error)) {
             Some(feature) => feature,
             None if error.code == Code::CommandNotFound && COMMANDS.contains(&command) => {
                 &format!("the command {command}")

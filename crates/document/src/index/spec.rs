@@ -82,7 +82,22 @@ impl IndexSpec {
 
     /// Only its name can tell, since its original may have been dropped, or be another collection's.
     pub fn may_be_spare(&self) -> bool {
-        self.name.ends_with(SPARE_SUFFIX)
+        Self::is_spares_name(&self.name)
+    }
+
+    pub fn is_spares_name(name: &str) -> bool {
+        name.ends_with(SPARE_SUFFIX)
+    }
+
+    /// Fails for a specification whose lifetime would mean nothing, as a spare's does.
+    pub fn check_may_expire(spec: &RawDocument) -> Result<()> {
+        let name = spec.get_str("name").unwrap_or_default();
+        ensure!(
+            !Self::is_spares_name(name) || crate::field(spec, "expireAfterSeconds").is_none(),
+            CannotCreateIndex,
+            "the index {name} cannot expire documents, since its name ends in {SPARE_SUFFIX}: give it another"
+        );
+        Ok(())
     }
 
     /// As it would be made in a collection with this default.

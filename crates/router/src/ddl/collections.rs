@@ -63,6 +63,11 @@ impl Operation {
                     None => worker.load_existing(namespace).await?,
                 };
                 let (next, index_before) = route.entry().modify(&change)?;
+                if let Some((before, (_, changes))) = index_before.as_ref().zip(change.index.as_ref()) {
+                    let mut asked = trusted(changes).to_owned();
+                    asked.append(bson::cstr!("name"), trusted(before).get_str("name")?);
+                    worker.check_lifetimes(&[asked.into_bytes().into()])?;
+                }
                 let _admitted = worker.admit_growth(route.entry(), &next).await?;
                 if worker.store_entry(&next).await? {
                     worker.tell_rules(&next).await.map_err(unfinished)?;

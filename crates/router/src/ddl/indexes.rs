@@ -28,11 +28,13 @@ impl Operation {
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
         if self.transaction().is_some() {
             return perform_noted!(self, async {
+                Ddl::of(&self.worker).check_lifetimes(&specs)?;
                 let specs = new_indexes(&specs)?;
                 self.index_in_transaction(namespace, &specs).await
             });
         }
         self.change(namespace, async move |worker, namespace| {
+            worker.check_lifetimes(&specs)?;
             let created = worker.create_indexes(namespace, &specs).await?;
             Builder { worker, namespace }.make_a_start().await;
             Ok(created)
@@ -116,6 +118,11 @@ impl Ddl {
                 Ok(())
             });
         }
+    }
+
+    /// Only a tool may ask for one that means nothing, since a restore brings back the spares that its backup has.
+    pub(super) fn check_lifetimes(&self, specs: &[Document]) -> Result<(), Cause> {
+        specs.iter().filter(|_| !self.is_tool()).try_for_each(|spec| IndexSpec::check_may_expire(trusted(spec)))
     }
 
     pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {

@@ -30,5 +30,5 @@ function advise({ problem, suggestedIndex, shardKey }) {
   };
   return html("p", { class: "advice" }, html("b", { class: "toned warn" }, words[problem]),
     suggestedIndex && [" Try ", html("code", {}, `createIndex(${pattern(suggestedIndex)})`)],
-    shardKey && [" Filter by ", html("code", {}, Object.keys(shardKey)[0]), ", or use a global index."]);
+    shardKey && [" Filter by ", html("code", {}, Object.keys(shardKey)[0]), ", or make the index on a field other than _id global."]);
 }
