@@ -606,6 +606,9 @@ def test_a_reader_can_export_all_but_keys_and_reserved_collections(cluster, db, 
     command = [WAYBILL, "export", "--uri", uri, "--out", tmp_path, *(["--db", db.name] if role == "read" else [])]
     subprocess.run(command, env={**os.environ, "WAYBILL_PASSWORD": PASSWORD}, check=True)
     assert [path.name for path in (tmp_path / db.name).glob("*.bson")] == ["things.bson"]
+    db.client.admin.command("shardCollection", db.things.full_name, key={"_id": 1})
+    done = subprocess.run(command, env={**os.environ, "WAYBILL_PASSWORD": PASSWORD}, check=False, capture_output=True, text=True)
+    assert done.returncode == 1 and "shard key is left out" in done.stderr and (tmp_path / db.name / "things.unfinished").exists()
 
 
 def test_the_buckets_of_a_time_series_take_its_own_rights(db, user):

@@ -124,6 +124,12 @@ UNREADABLE = [
     ("tariffs.tsv", "crates\tweight\n1.200\t1,5\n", "thousands"),
     ("tariffs.tsv", "crates\tweight\n1.200\t1.300,50\n", "thousands"),
     ("tariffs.tsv", "crates\tweight\n" + "1.200\t1\n" * 120 + "1\t1,5\n", "thousands"),
+    ("tariffs.tsv", "sku\tweight\nA\t1,5\nB\t2,25\n", "--decimal-mark"),
+    ("tariffs.tsv", "sku\tweight\nA\t1,500\n", "--decimal-mark"),
+    ("tariffs.csv", "sep=;\n" + TABLE.replace(",", ";"), "Excel's sep="),
+    ("tariffs.csv", "sep=,\n" + TABLE, "Excel's sep="),
+    ("tariffs.json", '{"_id": 1, "kg": NaN}\n', "JSON has no NaN"),
+    ("tariffs.json", '[{\n  "kg": -Infinity\n}]', "JSON has no Infinity"),
     ("tariffs.csv", "Tariffs, March\n\nsku,place\nA,Oslo\n", "title"),
     ("tariffs.csv", "Tariffs,,\nPrinted today,,\n,,\n" + TABLE, "title"),
     ("tariffs.csv", '"Tariffs, March"\n' + TABLE, "title"),
@@ -149,6 +155,21 @@ def test_a_table_with_no_header_is_not_split_at_its_decimal_commas(client, load,
     client.yard.tariffs.insert_one({"_id": "live"})
     assert "--delimiter" in load("tariffs.csv", content, "--fields", "name,kg", "--drop", succeeds=False)
     assert ids(client.yard.tariffs.find()) == ["live"]
+
+
+@pytest.mark.parametrize("content", ["sku,n\nA,1\n", "sku\tn\nA\t1\n", "sku,n;;\nA,1;;\n", '"sku,n"\n"A,1"\n', "Stock\nsku,n\nA,1\n"])
+def test_a_table_that_the_given_delimiter_does_not_divide_replaces_nothing(client, load, content):
+    client.yard.tariffs.insert_one({"_id": "live"})
+    assert "leaves it one column" in load("tariffs.csv", content, "--delimiter", ";", "--drop", succeeds=False)
+    assert ids(client.yard.tariffs.find()) == ["live"]
+
+
+def test_decimal_commas_are_read_only_as_the_option_says(client, load):
+    table = "_id\tkg\n1\t1,5\n2\t1.200\n3\t-1.300,25\n4\t1,200\n"
+    assert "row 2" in load("lots.tsv", table, succeeds=False) and not found(client.yard.lots)
+    for mark, wanted in [("comma", [1.5, 1200, -1300.25, 1.2]), ("point", ["1,5", 1.2, "-1.300,25", 1200])]:
+        load("lots.tsv", table, "--decimal-mark", mark, "--drop")
+        assert [it["kg"] for it in found(client.yard.lots)] == wanted
 
 
 def test_a_doubt_about_a_table_can_be_settled(client, load):

@@ -237,6 +237,18 @@ def test_a_shard_key_comes_back_on_its_own_index(own, client, tmp_path, is_made_
     assert state(client) == before
 
 
+def test_indexes_come_back_as_they_were_and_show_mongodb_no_option_of_ours(own, client, tmp_path):
+    pallets = shard(client.shop.pallets, {"plate": "hashed"})
+    pallets.drop_index("plate_hashed")
+    pallets.create_index([("plate", "hashed")], sparse=True)
+    client.shop.command("createIndexes", "pallets", indexes=[{"key": {"seal": 1}, "name": "seal", "global": True}])
+    before = pallets.index_information()
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    assert not any("global" in it for it in json.loads((tmp_path / "shop/pallets.metadata.json").read_text())["indexes"])
+    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert pallets.index_information() == before
+
+
 def test_a_lost_reply_does_not_fail_a_time_series(own, client, tmp_path):
     client.shop.create_collection("readings", timeseries={"timeField": "at", "metaField": "truck"}).drop_indexes()
     before, lost = state(client), []

@@ -138,7 +138,8 @@ def test_mongodb_keeps_a_whole_time_series_through_its_replacement(db, mongodb, 
     dumped, succeeds = definition(theirs), not trouble.startswith("no")
     waybill("export", "--uri", mongodb[0], "--db", db.name, "--out", tmp_path)
     if trouble != "no $out":
-        theirs.database.command("collMod", "readings", timeseries={"granularity": "hours"})
+        theirs.drop()
+        theirs.database.create_collection("readings", viewOn="elsewhere", pipeline=[])
 
     def interfere(name, command, _frame):
         if succeeds and command.get("create") == "readings" and not met:
@@ -151,6 +152,18 @@ def test_mongodb_keeps_a_whole_time_series_through_its_replacement(db, mongodb, 
     if trouble == "no copy":
         [theirs] = [theirs.database[name] for name in theirs.database.list_collection_names() if f"kept as {name}" in said]
     assert by_id(theirs.find()) == by_id(MEASUREMENTS) and definition(theirs) == dumped
+
+
+@pytest.mark.parametrize("live", [{}, {"timeseries": {**SERIES, "granularity": "hours"}}, {"timeseries": {"timeField": "at"}}])
+def test_nothing_is_replaced_if_mongodb_cannot_overwrite_a_time_series_in_one_step(db, mongodb, tmp_path, live):
+    theirs = stock(mongodb[1][db.name]).database
+    theirs.depots.insert_one({"_id": "dumped"})
+    waybill("export", "--uri", mongodb[0], "--db", db.name, "--out", tmp_path)
+    theirs.readings.drop()
+    for collection in theirs.depots, theirs.create_collection("readings", **live):
+        collection.insert_one({"_id": "live", "at": AT})
+    assert "drop the collection yourself" in waybill("import", "--uri", mongodb[0], "--from", tmp_path, "--drop", succeeds=False)
+    assert (theirs.depots.distinct("_id"), theirs.readings.distinct("_id")) == (["dumped", "live"], ["live"])
 
 
 @pytest.mark.parametrize(

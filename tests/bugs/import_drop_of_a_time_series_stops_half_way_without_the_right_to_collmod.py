@@ -9,6 +9,8 @@ The build before 08e8d6f7 drops and refills it, and exits 0.
 Cause: `overwrite` (crates/backup/src/exchange/time_series.rs) now changes the lifetime and the granularity by `collMod`, which MongoDB's `readWrite` lacks.
 Only InvalidOptions falls back on `make_again`, and `set_lifetime` never does.
 
+A refusal that names the role, and changes nothing, is right too.
+
 With CONTROL=1 the user has `dbAdmin` too.
 """
 import datetime
@@ -33,9 +35,12 @@ def finding():
         assert (done := tool(uri, "export", "--db", "fleet", "--out", dump)).returncode == 0, done.stderr
         readings.drop()
         root.fleet.create_collection("readings", timeseries={"timeField": "at"}).insert_one({"at": now, "n": "live"})
+        live = state(readings)
         done = tool(uri, "import", "--from", dump, "--drop")
         print(done.stderr)
-        return done.returncode != 0 or state(readings) != dumped, f"the dump has {dumped}; the import exited {done.returncode}, and left {state(readings)}"
+        is_refused = not IS_CONTROL and done.returncode == 1 and "no collection was replaced" in done.stderr and "dbAdmin" in done.stderr
+        is_right = state(readings) == live if is_refused else done.returncode == 0 and state(readings) == dumped
+        return not is_right, f"the dump has {dumped}; the import exited {done.returncode}, and left {state(readings)}"
 
 
 run(finding)

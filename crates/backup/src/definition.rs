@@ -120,6 +120,11 @@ impl Definition {
         count_in(&reply, field)
     }
 
+    /// Whoever may read a collection may ask this of a router, without the right to see its shard key.
+    pub(crate) fn is_sharded(&self, client: &mut Client) -> Result<bool> {
+        Ok(client.run(&self.database, &rawdoc! {"collStats": self.name.as_str()})?.get_bool("sharded")?)
+    }
+
     /// How many documents it has, and their `Digest`. The role `restore` may ask this, though it may not read them.
     pub(crate) fn digest(&self, client: &mut Client) -> Result<(u64, String)> {
         let reply = client.run(&self.database, &rawdoc! {"validate": self.name.as_str(), "digest": true})?;

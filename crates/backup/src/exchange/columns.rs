@@ -4,35 +4,16 @@ use std::cell::Cell;
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::spec::BinarySubtype;
-use bson::{Binary, Bson, DateTime, Document};
+use bson::{Binary, Bson, Document};
 use data_encoding::{BASE32, BASE64, Encoding, HEXLOWER_PERMISSIVE};
-use jiff::tz::Offset;
+
+use super::dates::{DateLayout, GO, MICROSOFT, ORACLE};
+use super::decimal_marks::DecimalMark;
 
 /// Deeper than any document may be.
 const DEPTH_MAX: usize = 200;
 /// No double has more, when it is written out exactly.
 const DOUBLE_DIGITS_MAX: usize = 767;
-
-/// The parts of each kind of date layout, as `strptime` has them. Of two that begin alike, the longer is first.
-#[rustfmt::skip]
-const GO: &[(&str, &str)] = &[
-    ("January", "%B"), ("Jan", "%b"), ("Monday", "%A"), ("Mon", "%a"), ("2006", "%Y"), ("Z07:00", "%:z"), ("Z0700", "%z"),
-    ("-07:00", "%:z"), ("-0700", "%z"), (".000000000", ""), (".000000", ""), (".000", ""), (".999999999", ""), (".999", ""),
-    ("01", "%m"), ("02", "%d"), ("_2", "%e"), ("03", "%I"), ("04", "%M"), ("05", "%S%.f"), ("06", "%y"), ("15", "%H"),
-    ("PM", "%p"), ("pm", "%p"), ("1", "%m"), ("2", "%d"), ("3", "%I"), ("4", "%M"), ("5", "%S%.f"),
-];
-#[rustfmt::skip]
-const MICROSOFT: &[(&str, &str)] = &[
-    ("dddd", "%A"), ("ddd", "%a"), ("dd", "%d"), ("d", "%d"), ("MMMM", "%B"), ("MMM", "%b"), ("MM", "%m"), ("M", "%m"),
-    ("yyyy", "%Y"), ("yy", "%y"), ("HH", "%H"), ("H", "%H"), ("hh", "%I"), ("h", "%I"), ("mm", "%M"), ("m", "%M"),
-    ("ss", "%S%.f"), ("s", "%S%.f"), (".fff", ""), ("tt", "%p"), ("zzz", "%:z"),
-];
-#[rustfmt::skip]
-const ORACLE: &[(&str, &str)] = &[
-    ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"), ("DAY", "%A"), ("DY", "%a"), ("DD", "%d"), ("YYYY", "%Y"), ("YY", "%y"),
-    ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"), ("MI", "%M"), ("SS", "%S%.f"), ("AM", "%p"), ("PM", "%p"),
-    ("TZH:TZM", "%:z"), ("TZHTZM", "%z"),
-];
 
 pub(super) struct Column {
     /// Its dots make embedded documents.
@@ -52,8 +33,7 @@ enum Kind {
     Decimal,
     Boolean,
     Binary(Encoding),
-    /// With its format for `strptime`.
-    Date(String),
+    Date(DateLayout),
 }
 
 impl Column {
@@ -105,10 +85,14 @@ impl Column {
         document.insert(last, value);
     }
 
-    pub(super) fn parse(&self, text: &str) -> Result<Bson> {
-        let bare = text.trim();
+    pub(super) fn parse(&self, text: &str, mark: Option<DecimalMark>) -> Result<Bson> {
+        let is_number = matches!(self.kind, Kind::Int32 | Kind::Int64 | Kind::Double | Kind::Decimal);
+        let bare = match mark.filter(|_| is_number) {
+            Some(mark) => &mark.plain(text.trim()).context("it is no number with that --decimal-mark")?,
+            None => text.trim(),
+        };
         Ok(match &self.kind {
-            Kind::Auto => Self::guess(text),
+            Kind::Auto => Self::guess(text, mark),
             Kind::String => text.into(),
             Kind::Int32 => Bson::Int32(bare.parse()?),
             Kind::Int64 => Bson::Int64(bare.parse()?),
@@ -127,7 +111,7 @@ impl Column {
             Kind::Binary(code) => {
                 Binary { subtype: BinarySubtype::Generic, bytes: code.decode(bare.as_bytes())? }.into()
             }
-            Kind::Date(format) => date(bare, format)?.into(),
+            Kind::Date(layout) => layout.parse(bare)?.into(),
         })
     }
 
@@ -149,8 +133,9 @@ impl Column {
     }
 
     /// A number, if it is written as JSON writes one. So `007`, `+4930`, `12E3` and a number too long to keep stay text.
-    pub(super) fn guess(text: &str) -> Bson {
-        let bare = text.trim();
+    pub(super) fn guess(text: &str, mark: Option<DecimalMark>) -> Bson {
+        let plain = mark.map(|mark| mark.plain(text.trim()).unwrap_or_default());
+        let bare = plain.as_deref().unwrap_or(text.trim());
         let number = serde_json::from_str::<serde_json::Number>(bare).ok();
         let value = number.and_then(|number| match number.as_i64() {
             Some(whole) => Some(i32::try_from(whole).map_or(Bson::Int64(whole), Bson::Int32)),
@@ -173,9 +158,9 @@ impl Kind {
             ("binary", "base64") => Self::Binary(BASE64),
             ("binary", "base32") => Self::Binary(BASE32),
             ("binary", "hex") => Self::Binary(HEXLOWER_PERMISSIVE),
-            ("date" | "date_go", layout) => Self::Date(translate(layout, GO)),
-            ("date_ms", layout) => Self::Date(translate(layout, MICROSOFT)),
-            ("date_oracle", layout) => Self::Date(translate(&layout.to_uppercase(), ORACLE)),
+            ("date" | "date_go", layout) => Self::Date(DateLayout::new(layout, GO)?),
+            ("date_ms", layout) => Self::Date(DateLayout::new(layout, MICROSOFT)?),
+            ("date_oracle", layout) => Self::Date(DateLayout::new(&layout.to_uppercase(), ORACLE)?),
             _ => bail!("there is no type {name}({argument})"),
         })
     }
@@ -200,33 +185,6 @@ fn significant_digits(number: &str) -> String {
     digits.trim_matches('0').to_owned()
 }
 
-fn translate(mut layout: &str, parts: &[(&str, &str)]) -> String {
-    let mut format = String::new();
-    while let Some(letter) = layout.chars().next() {
-        let own = &layout[..letter.len_utf8()];
-        let literal = (own, if letter == '%' { "%%" } else { own });
-        let (part, meaning) = parts.iter().copied().find(|(part, _)| layout.starts_with(part)).unwrap_or(literal);
-        format += meaning;
-        layout = &layout[part.len()..];
-    }
-    format
-}
-
-/// In UTC, unless the text has an offset.
-fn date(text: &str, format: &str) -> Result<DateTime> {
-    let zoned = text.strip_suffix('Z').filter(|_| format.ends_with('z'));
-    let zoned = zoned.map(|time| format!("{time}{}", if format.ends_with(":z") { "+00:00" } else { "+0000" }));
-    let parsed = jiff::fmt::strtime::parse(format, zoned.as_deref().unwrap_or(text))?;
-    // `%Y` takes fewer digits too.
-    if let Some((before, _)) = format.split_once("%Y") {
-        let (_, start) = jiff::fmt::strtime::BrokenDownTime::parse_prefix(before, text)?;
-        let digits = text.bytes().skip(start).take_while(u8::is_ascii_digit).count();
-        ensure!(digits >= 4, "its year must have four digits, as the column's layout does");
-    }
-    let time = parsed.offset().unwrap_or(Offset::UTC).to_timestamp(parsed.to_datetime()?)?;
-    Ok(DateTime::from_millis(time.as_millisecond()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -235,24 +193,9 @@ mod tests {
     fn only_what_a_number_would_keep_becomes_one() {
         let numbers =
             [("7", Bson::Int32(7)), (" -5000000000", Bson::Int64(-5_000_000_000)), ("2.50", Bson::Double(2.5))];
-        numbers.into_iter().for_each(|(text, number)| assert_eq!(Column::guess(text), number));
+        numbers.into_iter().for_each(|(text, number)| assert_eq!(Column::guess(text, None), number));
         for text in ["007", "+4930", "1,5", "NaN", "inf", "12345678901234567890", "1e999", "", "true"] {
-            assert_eq!(Column::guess(text), Bson::from(text));
-        }
-    }
-
-    #[test]
-    fn each_kind_of_layout_reads_a_date() {
-        let wanted = DateTime::parse_rfc3339_str("2024-03-04T08:05:06Z").unwrap();
-        for (heading, text) in [
-            ("a.date(2006-01-02T15:04:05.000Z07:00)", "2024-03-04T08:05:06.000Z"),
-            ("a.date_go(Jan 2 2006 3:04:05 PM -0700)", "Mar 4 2024 10:05:06 AM +0200"),
-            ("a.date_ms(dd.MM.yyyy H:mm:ss)", "04.03.2024 8:05:06"),
-            ("a.date_oracle(dd-mon-yyyy hh24:mi:ss)", "04-MAR-2024 08:05:06"),
-        ] {
-            let column = Column::read(heading, true).unwrap();
-            assert_eq!(column.parse(text).unwrap(), wanted.into(), "{heading}");
-            assert!(column.parse("2024").is_err());
+            assert_eq!(Column::guess(text, None), Bson::from(text));
         }
     }
 }

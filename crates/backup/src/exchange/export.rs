@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use waybill_catalog::Buckets;
 
@@ -65,6 +65,8 @@ enum Format {
 struct Export<'a> {
     args: &'a ExportArgs,
     is_from_waybill: bool,
+    /// The user may not see shard keys.
+    may_lack_keys: bool,
     format: Format,
     is_compressed: bool,
     progress: Progress,
@@ -84,7 +86,7 @@ impl ExportArgs {
         };
         let deployment = self.target.connect()?;
         let mut client = Client::new(&deployment, 0)?;
-        let mut definitions = self.list(&mut client)?;
+        let (mut definitions, may_lack_keys) = self.list(&mut client)?;
         let is_from_waybill = client.is_waybill()?;
         let is_own = |it: &mut Definition| if is_from_waybill { it.database == STAGING } else { is_internal(it) };
         for skipped in definitions.extract_if(.., |it| self.collection.is_none() && is_own(it)) {
@@ -96,6 +98,7 @@ impl ExportArgs {
         let export = Export {
             args: &self,
             is_from_waybill,
+            may_lack_keys,
             format: self.format.or(named).unwrap_or(usual),
             is_compressed: self.gzip || name.is_some_and(|name| name.is_compressed),
             progress: Progress::new(0, None),
@@ -127,17 +130,15 @@ impl ExportArgs {
         export.problems.verdict()
     }
 
-    fn list(&self, client: &mut Client) -> Result<Vec<Definition>> {
+    /// Also says whether any of them may have a shard key that is left out.
+    fn list(&self, client: &mut Client) -> Result<(Vec<Definition>, bool)> {
         let mut definitions = Vec::new();
         for database in self.db.clone().map_or_else(|| list_databases(client), |database| Ok(vec![database]))? {
             definitions.extend(Definition::list(client, &database, self.collection.as_deref())?);
         }
-        match ShardKeys::list(client)? {
-            Some(keys) => definitions.iter_mut().for_each(|definition| definition.shard_key = keys.of(definition)),
-            None if client.is_sharded => eprintln!("warning: this user may not see shard keys, so they are left out"),
-            None => {}
-        }
-        Ok(definitions)
+        let Some(keys) = ShardKeys::list(client)? else { return Ok((definitions, client.is_sharded)) };
+        definitions.iter_mut().for_each(|definition| definition.shard_key = keys.of(definition));
+        Ok((definitions, false))
     }
 }
 
@@ -172,7 +173,7 @@ impl Export<'_> {
         Ok(())
     }
 
-    /// Says whether its metadata was written.
+    /// Says whether all its metadata was written.
     fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<bool> {
         let zipped = if self.is_compressed { ".gz" } else { "" };
         let path = |ending| self.path(definition, &format!("{ending}{zipped}"));
@@ -192,7 +193,12 @@ impl Export<'_> {
         let report =
             |problem| self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem);
         let Ok(text) = write_metadata(definition, self.is_from_waybill).map_err(report) else { return Ok(false) };
-        Output::to(&path(METADATA), self.is_compressed, |output| output.push(text.as_bytes())).map(|()| true)
+        Output::to(&path(METADATA), self.is_compressed, |output| output.push(text.as_bytes()))?;
+        let lacks_key = self.may_lack_keys && !definition.is_view() && definition.is_sharded(client)?;
+        if lacks_key {
+            report(anyhow!("its shard key is left out, since reading that takes the role clusterMonitor or backup"));
+        }
+        Ok(!lacks_key)
     }
 
     fn write_documents(

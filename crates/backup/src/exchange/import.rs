@@ -11,18 +11,19 @@ use anyhow::{Context, Result, ensure};
 use bson::Document;
 use parking_lot::Mutex;
 use waybill_client::{Deployment, UriDatabase};
+use waybill_document::IndexSpec;
 
 use super::archive::Archive;
 use super::dry_run;
 use super::dumped_keys::DumpedKeys;
 use super::input::{Format, Input, TextOptions};
-use super::layout::{Name, STANDARD_STREAM, is_internal, remove_storage_options};
+use super::layout::{GLOBAL, Name, STANDARD_STREAM, is_internal, remove_storage_options};
 use super::load::{Load, Loaded, Loader};
 use super::replacement::{NONE_REPLACED, Replacement};
 use super::sources::{Choice, Contents, Source};
 use super::time_series::HalfReplaced;
 use crate::client::{Client, InsertMode, Target};
-use crate::definition::{Definition, STAGING, list_names};
+use crate::definition::{Definition, STAGING, list_names, without};
 use crate::json;
 use crate::local_path::local_path;
 use crate::problems::Problems;
@@ -152,7 +153,11 @@ impl ImportArgs {
     fn plan(&self, client: &mut Client, mut sources: Vec<Source>, problems: &Problems) -> Result<Vec<Job>> {
         if client.is_waybill()? {
             sources.iter_mut().for_each(|source| remove_storage_options(&mut source.definition));
+            sources.iter().for_each(|source| report_idle_lifetimes(&source.definition, problems));
         } else {
+            for index in sources.iter_mut().flat_map(|source| &mut source.definition.indexes) {
+                *index = without(index, GLOBAL);
+            }
             for Source { definition, .. } in sources.extract_if(.., |source| is_internal(&source.definition)) {
                 problems.report(definition.namespace(), "MongoDB keeps that name for itself");
             }
@@ -201,6 +206,12 @@ impl ImportArgs {
             load(client, job, failure).with_context(|| job.failure())
         };
         share(jobs, self.jobs, |number| Client::new(deployment, number), work)
+    }
+}
+
+fn report_idle_lifetimes(definition: &Definition, problems: &Problems) {
+    for refusal in definition.indexes.iter().filter_map(|index| IndexSpec::check_may_expire(index).err()) {
+        problems.report(definition.namespace(), refusal.message);
     }
 }
 

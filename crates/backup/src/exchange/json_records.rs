@@ -168,11 +168,18 @@ impl<R: Read> JsonRecords<R> {
 
     /// The parser is given one record, and calls its first line the first.
     fn locate(&self, error: anyhow::Error) -> anyhow::Error {
-        let Some(line) = error.downcast_ref().map(serde_json::Error::line).filter(|&line| line > 0) else {
-            return error;
-        };
+        let place = error.downcast_ref().map(|it: &serde_json::Error| (it.line(), it.column()));
+        let Some((line, column)) = place.filter(|&(line, _)| line > 0) else { return error };
+        let text = self.rest().split(|&byte| byte == b'\n').nth(line - 1).unwrap_or_default();
+        let text = text.get(column.saturating_sub(1)..).unwrap_or_default();
+        // Python writes these unless it is told not to.
+        let word = ["NaN", "Infinity"].into_iter().find(|word| text.starts_with(word.as_bytes()));
+        let advice = word.map(|word| format!(r#": JSON has no {word}; write null, or {{"$numberDouble": "{word}"}}"#));
         let place = if line == 1 { String::new() } else { format!("line {} ", self.next.number + line as u64 - 1) };
-        anyhow!(error.to_string().replace(&format!("at line {line} column"), &format!("at {place}column")))
+        anyhow!(
+            error.to_string().replace(&format!("at line {line} column"), &format!("at {place}column"))
+                + &advice.unwrap_or_default()
+        )
     }
 }
 

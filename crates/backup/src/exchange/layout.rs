@@ -6,19 +6,23 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use bson::{Bson, RawDocumentBuf, doc};
+use bson::{Bson, Document, RawDocumentBuf, cstr, doc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use waybill_catalog::Buckets;
-use waybill_document::MetaField;
+use waybill_document::{IndexSpec, MetaField};
 
 use super::input::{Format, Input};
-use crate::definition::{Definition, without};
+use crate::definition::{Definition, LIFETIME, without};
 use crate::{hex, json};
 
 pub(super) const METADATA: &str = ".metadata.json";
 /// Ends the name of an empty file, which stands beside a collection's until its export has finished.
 pub(super) const UNFINISHED: &str = ".unfinished";
 pub(super) const STANDARD_STREAM: &str = "-";
+/// An index's option that only Waybill has.
+pub(super) const GLOBAL: &str = "global";
+/// The metadata lists those options here, since MongoDB would refuse an index that had one.
+const PINS: &str = "globalIndexes";
 
 const ENDINGS: [(&str, Option<Format>); 7] = [
     (METADATA, None),
@@ -128,7 +132,16 @@ pub(super) fn find_metadata<'a>(files: &'a [(Name, PathBuf)], name: &Name) -> Op
 
 /// `shardKey`, `keepMetaOrder` and `isOrdinary` are our own additions, which mongorestore ignores.
 pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> Result<String> {
-    let indexes = definition.indexes.iter().map(|index| json::editable(index)).collect::<Result<Vec<_>>>()?;
+    let mut indexes = definition.indexes.iter().map(|index| json::editable(index)).collect::<Result<Vec<_>>>()?;
+    let mut pins = Document::new();
+    for index in indexes.iter_mut().filter(|_| is_from_waybill) {
+        let name = index.get_str("name")?.to_owned();
+        // Elsewhere it would begin to expire documents.
+        if IndexSpec::is_spares_name(&name) {
+            index.remove(LIFETIME);
+        }
+        pins.extend(index.remove(GLOBAL).map(|pin| (name, pin)));
+    }
     let mut metadata = doc! {
         "indexes": indexes,
         "collectionName": &definition.name,
@@ -137,6 +150,10 @@ pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> 
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
+    if !pins.is_empty() {
+        let pins = pins.into_iter().map(|(name, pin)| doc! {"name": name, GLOBAL: pin});
+        metadata.insert(PINS, Vec::from_iter(pins));
+    }
     if let Some(keeps) = definition.keeps_meta_order {
         metadata.insert(MetaField::KEEP_ORDER.as_str(), keeps);
     }
@@ -170,6 +187,11 @@ pub(super) fn apply_metadata(text: &str, gives_name: bool, definition: &mut Defi
     if has("indexes") {
         let indexes = metadata.get_array("indexes")?.iter().map(|index| index.as_document()?.try_into().ok());
         definition.indexes = indexes.collect::<Option<_>>().context("an index is not a document")?;
+    }
+    for pin in metadata.get_array(PINS).into_iter().flatten().filter_map(Bson::as_document) {
+        let (name, is_global) = (pin.get_str("name")?, pin.get_bool(GLOBAL)?);
+        let named = definition.indexes.iter_mut().filter(|index| index.get_str("name").is_ok_and(|it| it == name));
+        named.for_each(|index| index.append(cstr!("global"), is_global));
     }
     Ok(metadata.get_bool(IS_ORDINARY).unwrap_or(false))
 }

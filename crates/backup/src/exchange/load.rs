@@ -82,12 +82,13 @@ impl Loader<'_> {
                     return Ok(None);
                 }
                 drop_unlisted_indexes(client, definition)?;
-                is_whole = self.attempt(&namespace, "the shard key", shard(client, definition))?;
+                is_whole =
+                    self.attempt(&namespace, "the shard key", shard(client, definition, self.has_dumped_keys))?;
                 definition.look_up(client)?.context(CHANGED)?
             }
         };
         if !is_new {
-            shard_existing(client, definition)?;
+            shard_existing(client, definition, self.has_dumped_keys)?;
         }
         let may_have_twins = self.has_dumped_keys
             && definition.shard_key.is_some()
@@ -209,7 +210,7 @@ impl Load<'_> {
         }
         if is_new && definition.shard_key.is_none() && late_key.is_some() {
             definition.shard_key = late_key;
-            is_whole &= loader.attempt(&namespace, "the shard key", shard(client, &definition))?;
+            is_whole &= loader.attempt(&namespace, "the shard key", shard(client, &definition, true))?;
         }
         // Indexes come last, so that nothing expires during the load.
         let mut made = Vec::new();
@@ -246,24 +247,35 @@ pub(super) fn copy(client: &mut Client, from: &Definition, to: &Definition) -> R
     load.finish(client, None).map(drop)
 }
 
-pub(super) fn shard(client: &mut Client, definition: &Definition) -> Result<()> {
+/// If the key `is_dumped`, the dump lists whatever index it had for that.
+pub(super) fn shard(client: &mut Client, definition: &Definition, is_dumped: bool) -> Result<()> {
     // Those that may serve the key come first, lest sharding make one of its own.
     for index in definition.secondary_indexes().filter(|index| may_serve_shard_key(index, definition) == Some(true)) {
         definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
     }
-    definition.shard(client)
+    // A hashed key may have lost its index. Waybill does without one, and MongoDB cannot move ranges so.
+    let is_hashed = definition.shard_key.iter().flatten().any(|(_, kind)| kind.as_str().is_some());
+    if !(is_dumped && is_hashed && !definition.indexes.is_empty() && client.is_waybill()?) {
+        return definition.shard(client);
+    }
+    let before = definition.look_up(client)?.context(CHANGED)?;
+    definition.shard(client)?;
+    let after = definition.look_up(client)?.context(CHANGED)?;
+    let mut made = after.secondary_indexes().filter(|index| !before.indexes.contains(index));
+    made.try_for_each(|index| definition.drop_index(client, index))
 }
 
 /// Only if it is empty, as when an application has just made it. Otherwise it stays as it is, with a warning.
-fn shard_existing(client: &mut Client, definition: &Definition) -> Result<()> {
+fn shard_existing(client: &mut Client, definition: &Definition, is_dumped: bool) -> Result<()> {
     let Some(key) = definition.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
     let namespace = definition.namespace();
     let keys = ShardKeys::matching(client, rawdoc! {"_id": namespace.as_str()})?;
     if keys.and_then(|keys| keys.of(definition)).as_ref() == Some(key) {
         return Ok(());
     }
-    let is_sharded =
-        definition.count(client).and_then(|count| (count == 0).then(|| shard(client, definition)).transpose());
+    let is_sharded = definition
+        .count(client)
+        .and_then(|count| (count == 0).then(|| shard(client, definition, is_dumped)).transpose());
     let reason = match is_sharded {
         Ok(Some(())) => return Ok(()),
         Ok(None) => "it has documents already".to_owned(),
@@ -297,5 +309,6 @@ fn with_id(document: RawDocumentBuf) -> RawDocumentBuf {
 fn may_serve_shard_key(index: &RawDocument, definition: &Definition) -> Option<bool> {
     let mut paths = index.get_document("key").ok()?.iter().flatten().map(|(path, _)| path.as_str());
     let begins_with_it = definition.shard_key.as_ref()?.keys().all(|path| paths.next() == Some(path));
-    Some(begins_with_it && (paths.next().is_none() || !index.get_bool("hidden").unwrap_or(false)))
+    let is_whole = !index.get_bool("sparse").unwrap_or(false) && field(index, "partialFilterExpression").is_none();
+    Some(begins_with_it && is_whole && (paths.next().is_none() || !index.get_bool("hidden").unwrap_or(false)))
 }

@@ -2,6 +2,8 @@
 
 mod archive;
 mod columns;
+mod dates;
+mod decimal_marks;
 mod dry_run;
 mod dumped_keys;
 mod export;

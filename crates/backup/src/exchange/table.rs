@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bson::{Bson, Document};
 
 use super::columns::Column;
+use super::decimal_marks::{DecimalMark, Doubt, NumericColumns};
 use super::input::{Format, Input};
 use super::rows::{Quotes, Row, Rows, SEPARATORS};
 use crate::records::{Position, Record, check, unreadable_from};
@@ -32,6 +33,9 @@ pub(super) struct TableOptions {
     /// What separates values, such as ';' or tab [default: a comma, or a tab in TSV]
     #[arg(long, value_parser = delimiter)]
     delimiter: Option<u8>,
+    /// How numbers are written, if some have a comma in them
+    #[arg(long)]
+    decimal_mark: Option<DecimalMark>,
     /// In TSV, store the quotation marks around a value, rather than refuse it
     #[arg(long)]
     keep_quotes: bool,
@@ -72,7 +76,8 @@ pub(super) struct TableRecords<'a, R> {
     options: &'a TableOptions,
     /// Spreadsheets add columns with no name and no values.
     columns: Vec<Option<Column>>,
-    marks: DecimalMarks,
+    numeric: NumericColumns,
+    has_warned_of_marks: bool,
     replaces: bool,
     has_ended: bool,
 }
@@ -91,8 +96,11 @@ impl<'a, R: Read> TableRecords<'a, R> {
             Some(path) => std::io::read_to_string(Input::open(path)?.text(None))?.lines().map(str::to_owned).collect(),
             None => options.fields.clone(),
         };
-        if options.delimiter.is_none() {
-            check_separator(&first, usual, names.len())?;
+        check_no_excel_line(&first)?;
+        match options.delimiter {
+            None => check_separator(&first, usual, names.len())?,
+            Some(given) if names.is_empty() && !options.columns_have_types => check_delimiter(&first, given, replaces)?,
+            Some(_) => {}
         }
         let columns = if names.is_empty() && !first.is_empty() {
             let Row { position, values, .. } = first.remove(0);
@@ -100,9 +108,33 @@ impl<'a, R: Read> TableRecords<'a, R> {
         } else {
             Column::all(&names, options.columns_have_types)?
         };
-        let mut marks = DecimalMarks::default();
-        first.iter().flat_map(|row| &row.values).try_for_each(|values| marks.check(&columns, values, replaces))?;
-        Ok(Self { rows: first.into_iter().chain(rows), options, columns, marks, replaces, has_ended: false })
+        let mut numeric = NumericColumns::new(&columns);
+        let sample =
+            Vec::from_iter(first.iter().filter_map(|row| Some((row.position, row.values.as_ref().ok()?.clone()))));
+        sample.iter().for_each(|(_, values)| numeric.note(values));
+        let rows = first.into_iter().chain(rows);
+        let mut table =
+            Self { rows, options, columns, numeric, has_warned_of_marks: false, replaces, has_ended: false };
+        sample.iter().try_for_each(|(position, values)| table.check_marks(values).context(*position))?;
+        Ok(table)
+    }
+
+    fn check_marks(&mut self, values: &[String]) -> Result<()> {
+        if self.options.decimal_mark.is_some() {
+            return Ok(());
+        }
+        for doubt in self.numeric.doubts(&self.columns, values) {
+            match doubt {
+                Doubt::DecimalComma(doubt) => bail!(doubt),
+                Doubt::EitherMark(_) if self.has_warned_of_marks => {}
+                Doubt::EitherMark(doubt) => {
+                    raise(doubt, self.replaces)?;
+                    self.has_warned_of_marks = true;
+                }
+            }
+        }
+        self.numeric.note(values);
+        Ok(())
     }
 
     fn to_document(&self, values: &[String]) -> Result<Document> {
@@ -112,8 +144,8 @@ impl<'a, R: Read> TableRecords<'a, R> {
             let Some(column) = column.as_ref().filter(|_| !text.is_empty() || !self.options.ignore_blanks) else {
                 continue;
             };
-            let value = match (column.parse(text), self.options.parse_grace) {
-                (Err(_), Grace::AutoCast) => Column::guess(text),
+            let value = match (column.parse(text, self.options.decimal_mark), self.options.parse_grace) {
+                (Err(_), Grace::AutoCast) => Column::guess(text, self.options.decimal_mark),
                 (Err(_), Grace::SkipField) => continue,
                 (value, _) => value.with_context(|| format!("{text:?} does not suit the column {}", column.name()))?,
             };
@@ -136,7 +168,7 @@ impl<R: Read> Iterator for TableRecords<'_, R> {
             Ok(values) => values,
             Err(error) => return Some((position, Err(error))),
         };
-        if let Err(doubt) = self.marks.check(&self.columns, &values, self.replaces) {
+        if let Err(doubt) = self.check_marks(&values) {
             return Some((position, Err(doubt)));
         }
         match (self.to_document(&values), self.options.parse_grace) {
@@ -172,6 +204,42 @@ fn check_separator(rows: &[Row], usual: u8, names: usize) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the `given` delimiter leaves a header and its rows in one column, which another would divide.
+fn check_delimiter(rows: &[Row], given: u8, replaces: bool) -> Result<()> {
+    let Some((header, rest)) = rows.split_first() else { return Ok(()) };
+    let Ok([name, more @ ..]) = header.values.as_deref() else { return Ok(()) };
+    if more.iter().any(|name| !name.trim().is_empty()) {
+        return Ok(());
+    }
+    for (place, &other) in SEPARATORS.iter().enumerate().filter(|(_, other)| **other != given) {
+        let [other, given] = [other, given].map(char::from);
+        let doubt = format!("--delimiter {given:?} leaves it one column, and its values may be separated by {other:?}");
+        ensure!(header.separators[place] == 0, "{doubt}; if the one column is meant, put its name in quotation marks");
+        // A spreadsheet that has misread such a file saves each row in quotation marks. Or the header is a title.
+        let is_divided = |row: &Row| {
+            row.separators[place] > 0
+                || name.contains(other) && row.values.as_ref().is_ok_and(|it| it[0].contains(other))
+        };
+        if !rest.is_empty() && rest.iter().all(is_divided) {
+            raise(
+                format!("{doubt}; if the one column is meant, name it with --fields in place of a header"),
+                replaces,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// Excel takes a first line such as `sep=;` for the file's separator.
+fn check_no_excel_line(rows: &[Row]) -> Result<()> {
+    if let Some(Ok([first, rest @ ..])) = rows.first().map(|row| row.values.as_deref()) {
+        let is_excels = first.to_ascii_lowercase().strip_prefix("sep=").is_some_and(|it| it.len() <= 1);
+        let advice = "remove it, and give that separator with --delimiter";
+        ensure!(!is_excels || rest.concat().trim().len() > 1, "its first line is Excel's sep=, and no row: {advice}");
+    }
+    Ok(())
+}
+
 /// Fails if the rows that follow show it to be a title.
 fn read_header(
     names: &[String],
@@ -202,39 +270,6 @@ fn read_header(
         raise(doubt, replaces)?;
     }
     Ok(columns)
-}
-
-/// Beside `1,5` or `1.300,50`, the point in `1.200` may separate thousands. These are the first value of each kind.
-#[derive(Default)]
-struct DecimalMarks {
-    comma: Option<String>,
-    point: Option<String>,
-}
-
-impl DecimalMarks {
-    /// Raises its doubt only once.
-    fn check(&mut self, columns: &[Option<Column>], values: &[String], replaces: bool) -> Result<()> {
-        if self.comma.is_some() && self.point.is_some() {
-            return Ok(());
-        }
-        let are_digits = |text: &str| text.parse::<u64>().is_ok();
-        for (_, text) in columns.iter().zip(values).filter(|(it, _)| it.as_ref().is_some_and(Column::is_untyped)) {
-            let number = text.trim().trim_start_matches('-');
-            let Some((whole, fraction)) = number.rsplit_once([',', '.']).filter(|it| are_digits(it.1)) else {
-                continue;
-            };
-            let first = match (number.contains(','), fraction.len()) {
-                (true, 3) if are_digits(whole) => continue,
-                (true, _) if whole.split('.').all(are_digits) => &mut self.comma,
-                (false, 3) if are_digits(whole) => &mut self.point,
-                _ => continue,
-            };
-            first.get_or_insert_with(|| text.clone());
-        }
-        let Self { comma: Some(comma), point: Some(point) } = self else { return Ok(()) };
-        let advice = "save it without such separators, or give --columns-have-types";
-        raise(format!("it has {comma:?}, so the point in {point:?} may separate thousands; {advice}"), replaces)
-    }
 }
 
 /// For a valid table that may not mean what it says.

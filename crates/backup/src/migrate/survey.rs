@@ -149,6 +149,11 @@ pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client
             problems.push(format!("{}: the target has it already; --drop replaces it", definition.namespace()));
         }
         problems.extend(rehearse(definition, target)?);
+        if target.is_waybill()? && !source.is_waybill()? {
+            let refusals =
+                definition.indexes.iter().filter_map(|it| waybill_document::IndexSpec::check_may_expire(it).err());
+            problems.extend(refusals.map(|refusal| format!("{}: {}", definition.namespace(), refusal.message)));
+        }
         let kept = args.selection.check_loses_no_zones(definition, &zones, target);
         problems.extend(kept.and(zones_to_carry(definition, &zones, target)).err().map(|error| format!("{error:#}")));
     }
