@@ -2,26 +2,29 @@
 
 use std::env;
 use std::path::Path;
+use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 use tokio::runtime::Runtime;
 
 use crate::directories::{create_directory, sync_path_to};
 use crate::local_path::check_local;
 
-const CONFLICTS_MAX: usize = 5;
+const UPLOAD_TRIES_MAX: usize = 10;
 const DELETIONS_AT_ONCE: usize = 16;
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Archiving goes on this soon after the store is back.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 pub(super) struct Store {
     objects: Box<dyn ObjectStore>,
+    is_remote: bool,
     runtime: Runtime,
 }
 
@@ -37,6 +40,7 @@ impl Store {
         };
         Ok(Self {
             objects,
+            is_remote: in_s3(place).is_some(),
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?,
         })
     }
@@ -66,20 +70,31 @@ impl Store {
     }
 
     /// Durably. False if something else has the name.
+    ///
+    /// The library does not repeat a conditional upload that was cut off or timed out, since that may have arrived. Here a repeat is
+    /// safe: it has the same bytes, so whichever copy arrives first is stored, and the others find it.
     pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
-        for _ in 0..CONFLICTS_MAX {
-            let (path, payload) = (name.into(), bytes.to_vec().into());
-            match self.runtime.block_on(self.objects.put_opts(&path, payload, PutMode::Create.into())) {
-                // An upload whose reply was lost is sent again, and meets itself. S3's "try again" is reported in the same way.
-                Err(Error::AlreadyExists { .. }) => {
-                    if let Some(stored) = self.get(name)? {
-                        return Ok(stored == bytes);
-                    }
-                }
-                outcome => return outcome.map(|_| true).with_context(|| format!("cannot write {name}")),
+        let (payload, mut pause, mut tries) = (PutPayload::from(bytes.to_vec()), FIRST_RETRY_PAUSE, 0);
+        loop {
+            tries += 1;
+            let upload = async { self.objects.put_opts(&name.into(), payload.clone(), PutMode::Create.into()).await };
+            let error = match self.runtime.block_on(upload) {
+                Ok(_) => return Ok(true),
+                // S3's "try again" is reported in the same way.
+                Err(Error::AlreadyExists { .. }) => match self.get(name)? {
+                    Some(stored) => return Ok(stored == bytes),
+                    None => anyhow!("the store reports a conflict"),
+                },
+                Err(error @ Error::Generic { .. }) if self.is_remote => error.into(),
+                Err(error) => return Err(error).with_context(|| format!("cannot write {name}")),
+            };
+            if tries == UPLOAD_TRIES_MAX {
+                return Err(error.context(format!("cannot write {name}")));
             }
+            eprintln!("warning: {name} is uploaded again: {error}");
+            sleep(pause);
+            pause = RETRY_PAUSE_MAX.min(2 * pause);
         }
-        anyhow::bail!("cannot write {name}: the store keeps reporting a conflict")
     }
 
     pub(super) fn is_empty(&self) -> Result<bool> {
