@@ -1,14 +1,14 @@
 //! Files that are summed as they are written and read, and the list of their sums, as `sha256sum` writes it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 
+use super::folder::{Folder, NewFile};
 use crate::directories::sync_path_to;
 use crate::hex;
 
@@ -17,8 +17,8 @@ pub(super) const SUMS: &str = "SHA256SUMS";
 /// By each file's path within the backup.
 pub(super) struct Sums(pub(super) BTreeMap<String, String>);
 
-pub(super) struct Summed {
-    file: File,
+pub(super) struct Summed<F> {
+    file: F,
     digest: digest::Context,
 }
 
@@ -33,46 +33,48 @@ impl Sums {
 
     /// Every other file must be durable already.
     pub(super) fn write(&self, directory: &Path) -> Result<()> {
-        let unfinished = directory.join(SUMS).with_extension("tmp");
-        let mut file = Summed::create(&unfinished)?;
+        let (folder, unfinished) = (Folder::at(directory), format!("{SUMS}.tmp"));
+        let mut file = folder.create(&unfinished)?;
         self.0.iter().try_for_each(|(name, sum)| writeln!(file, "{sum}  {name}"))?;
         file.finish()?;
         File::open(directory)?.sync_all()?;
-        fs::rename(unfinished, directory.join(SUMS))?;
+        fs::rename(directory.join(unfinished), directory.join(SUMS))?;
         sync_path_to(&directory.join(SUMS))
     }
 
     /// Reads whatever is left of the file.
-    pub(super) fn check(&self, name: &str, mut file: Summed) -> Result<()> {
+    pub(super) fn check(&self, name: &str, mut file: Summed<impl Read>) -> Result<()> {
         io::copy(&mut file, &mut io::sink())?;
         ensure!(self.0.get(name) == Some(&hex(file.digest.finish().as_ref())), "its checksum is wrong");
         Ok(())
     }
 }
 
-impl Summed {
-    /// Only its owner may read it: a backup holds every document, and what passwords can be guessed against.
-    pub(super) fn create(path: &Path) -> Result<Self> {
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-        Ok(Self::new(file.with_context(|| format!("cannot create {}", path.display()))?))
-    }
-
-    pub(super) fn open(path: &Path) -> Result<Self> {
-        Ok(Self::new(File::open(path)?))
-    }
-
-    fn new(file: File) -> Self {
+impl<F> Summed<F> {
+    fn new(file: F) -> Self {
         Self { file, digest: digest::Context::new(&SHA256) }
     }
+}
 
-    /// Makes what was written durable, and returns its sum.
+impl Summed<Box<dyn Read>> {
+    pub(super) fn open(folder: &Folder, path: &str) -> Result<Self> {
+        folder.open(path).map(Self::new)
+    }
+}
+
+impl<'a> Summed<NewFile<'a>> {
+    pub(super) fn create(folder: &'a Folder, path: &str) -> Result<Self> {
+        folder.create(path).map(Self::new)
+    }
+
+    /// Returns its sum.
     pub(super) fn finish(self) -> Result<String> {
-        self.file.sync_all()?;
+        self.file.finish()?;
         Ok(hex(self.digest.finish().as_ref()))
     }
 }
 
-impl Write for Summed {
+impl<F: Write> Write for Summed<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&count| self.digest.update(&bytes[..count]))
     }
@@ -82,7 +84,7 @@ impl Write for Summed {
     }
 }
 
-impl Read for Summed {
+impl<F: Read> Read for Summed<F> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         self.file.read(bytes).inspect(|&count| self.digest.update(&bytes[..count]))
     }

@@ -1,25 +1,25 @@
 //! One of a backup's files of documents, as it is filled.
 
 use std::io::Write;
-use std::path::Path;
 
 use anyhow::Result;
 use bson::RawDocument;
 
 use super::checksums::Summed;
+use super::folder::{Folder, NewFile};
 use super::manifest::DataFile;
 
 /// The folder of collections' files.
 pub(super) const DATA: &str = "data";
 
-pub(super) struct FileWriter {
-    output: zstd::Encoder<'static, Summed>,
+pub(super) struct FileWriter<'a> {
+    output: zstd::Encoder<'static, Summed<NewFile<'a>>>,
     file: DataFile,
 }
 
-impl FileWriter {
-    pub(super) fn create(directory: &Path, path: String) -> Result<Self> {
-        let output = zstd::Encoder::new(Summed::create(&directory.join(&path))?, 1)?;
+impl<'a> FileWriter<'a> {
+    pub(super) fn create(folder: &'a Folder, path: String) -> Result<Self> {
+        let output = zstd::Encoder::new(Summed::create(folder, &path)?, 1)?;
         Ok(Self { output, file: DataFile { path, ..DataFile::default() } })
     }
 

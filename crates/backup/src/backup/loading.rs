@@ -9,7 +9,6 @@
 //! - `RUN.K/N`: that machine has finished, and what it loaded has these `digests`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use bson::{RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
@@ -18,6 +17,7 @@ use waybill_client::Deployment;
 use waybill_document::{Code, Digest};
 
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::losses::Losses;
 use super::manifest::DataFile;
 use super::share::Share;
@@ -45,7 +45,7 @@ pub(super) struct LoadProgress {
 
 pub(super) struct Loader<'a> {
     pub(super) deployment: &'a Deployment,
-    pub(super) directory: &'a Path,
+    pub(super) folder: &'a Folder,
     pub(super) sums: &'a Sums,
     /// The run's. An insert after that has gone could bring the staging database back.
     pub(super) marker: &'a str,
@@ -192,7 +192,7 @@ impl Loader<'_> {
             progress.add(batch.documents.len() as u64, batch.bytes());
             anyhow::Ok(())
         };
-        read_file(self.directory, self.sums, file.file, |document| {
+        read_file(self.folder, self.sums, file.file, |document| {
             if to_skip > 0 {
                 to_skip -= 1;
                 return Ok(());

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bson::{RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::checksums::{Summed, Sums};
+use super::folder::Folder;
 use super::share::Share;
 use crate::definition::{Definition, without};
 use crate::json;
@@ -109,18 +109,18 @@ impl Manifest {
     }
 
     /// Returns its sum.
-    pub(super) fn write(&self, directory: &Path) -> Result<String> {
-        let mut file = Summed::create(&directory.join(MANIFEST))?;
+    pub(super) fn write(&self, folder: &Folder) -> Result<String> {
+        let mut file = Summed::create(folder, MANIFEST)?;
         file.write_all(&serde_json::to_vec_pretty(self)?)?;
         file.finish()
     }
 
-    pub(super) fn read(directory: &Path, sums: &Sums) -> Result<Self> {
-        Self::parse(directory, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))
+    pub(super) fn read(folder: &Folder, sums: &Sums) -> Result<Self> {
+        Self::parse(folder, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))
     }
 
-    fn parse(directory: &Path, sums: &Sums) -> Result<Self> {
-        let (mut file, mut text) = (Summed::open(&directory.join(MANIFEST))?, Vec::new());
+    fn parse(folder: &Folder, sums: &Sums) -> Result<Self> {
+        let (mut file, mut text) = (Summed::open(folder, MANIFEST)?, Vec::new());
         file.read_to_end(&mut text)?;
         sums.check(MANIFEST, file)?;
         let value = json::parse(&text)?;

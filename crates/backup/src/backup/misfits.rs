@@ -6,7 +6,6 @@
 //! Invariant: each document of the backup is in exactly one collection of the manifest, before and after.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use bson::{RawDocument, RawDocumentBuf};
@@ -14,6 +13,7 @@ use waybill_catalog::Layout;
 use waybill_document::{KeyPattern, encode_id, field};
 
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::manifest::{Collection, DataFile, Manifest, Selection};
 use super::omissions::Omissions;
 use super::unique_keys::{KeyDigest, UniqueKeys};
@@ -28,19 +28,19 @@ const STEM_BYTES_MAX: usize = 150;
 type Places = Vec<BTreeSet<u64>>;
 
 struct Files<'a> {
-    directory: &'a Path,
+    folder: &'a Folder,
     sums: &'a Sums,
     jobs: u16,
 }
 
 pub(super) fn set_misfits_aside(
-    directory: &Path,
+    folder: &Folder,
     sums: &Sums,
     manifest: &mut Manifest,
     omissions: &Omissions,
     jobs: u16,
 ) -> Result<()> {
-    let files = Files { directory, sums, jobs };
+    let files = Files { folder, sums, jobs };
     let mut taken: BTreeSet<_> = manifest.collections.iter().map(|it| it.definition().namespace()).collect();
     for mut collection in std::mem::take(&mut manifest.collections) {
         let definition = collection.definition();
@@ -92,7 +92,7 @@ impl Files<'_> {
     fn misfits(&self, collection: &Collection, key: &KeyPattern) -> Result<Vec<BTreeMap<u64, Vec<u8>>>> {
         let search = |_: &mut (), file: &DataFile, failure: &Failure| {
             let (mut found, mut place) = (BTreeMap::new(), 0);
-            read_file(self.directory, self.sums, file, |document| {
+            read_file(self.folder, self.sums, file, |document| {
                 if key.shard_key(&document).is_err() {
                     found.insert(place, id_of(&document)?);
                 }
@@ -107,7 +107,7 @@ impl Files<'_> {
     fn has_twins(&self, collection: &Collection) -> Result<bool> {
         let ids = UniqueKeys::new();
         let note = |_: &mut (), file: &DataFile, failure: &Failure| {
-            read_file(self.directory, self.sums, file, |document| {
+            read_file(self.folder, self.sums, file, |document| {
                 ids.add(KeyDigest::of(0, &id_of(&document)?))?;
                 failure.check()
             })

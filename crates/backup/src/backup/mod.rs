@@ -10,6 +10,7 @@
 mod archive;
 mod checksums;
 mod file_writer;
+mod folder;
 mod loading;
 mod losses;
 mod lost_group;
@@ -19,6 +20,7 @@ mod omissions;
 mod outcomes;
 mod rehearsal;
 mod restore;
+mod scratch;
 mod shard_keys;
 mod share;
 mod snapshot;

@@ -1,13 +1,12 @@
 //! What became of transactions, so that a restored cluster can still say. Only routers know what these documents mean.
 
-use std::path::Path;
-
 use anyhow::Result;
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_document::Code;
 
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
@@ -24,7 +23,7 @@ const INCOMPLETE: &str = "unknown";
 /// One backup's. Its client must have the staging database's permit, so that a later restore makes its commands void.
 #[derive(Clone, Copy)]
 pub(super) struct Outcomes<'a> {
-    pub(super) directory: &'a Path,
+    pub(super) folder: &'a Folder,
     pub(super) sums: &'a Sums,
     pub(super) manifest: &'a Manifest,
 }
@@ -124,7 +123,7 @@ impl Outcomes<'_> {
     fn send(self, client: &mut Client, sent: Sent) -> Result<()> {
         let Some(file) = &self.manifest.outcomes else { return Ok(()) };
         let (name, are_own) = (self.name(), self.are_of_this_cluster(client)?);
-        let mut to_complete = count_with_kinds(self.directory, self.sums, file)?;
+        let mut to_complete = count_with_kinds(self.folder, self.sums, file)?;
         self.send_each(client, &rawdoc! {}, |document| {
             let mut outcome = Document::try_from(document)?;
             if to_complete > 0 {
@@ -174,7 +173,7 @@ impl Outcomes<'_> {
             client.change(ADMIN, &command)
         };
         let mut batch = Batch::default();
-        read_file(self.directory, self.sums, file, |outcome| {
+        read_file(self.folder, self.sums, file, |outcome| {
             let Some(outcome) = restate(outcome)? else { return Ok(()) };
             if !batch.has_room_for(&outcome) {
                 send(std::mem::take(&mut batch))?;
@@ -209,9 +208,9 @@ fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
 /// How many of the first outcomes mean "no retryable writes" if they lack `written`. One release left that field out when it was
 /// empty, and those before it never had it. A backup begins with its own cluster's certain outcomes, among which the catalog's
 /// always include writes. What follows them may have been inherited from any release.
-fn count_with_kinds(directory: &Path, sums: &Sums, file: &DataFile) -> Result<u64> {
+fn count_with_kinds(folder: &Folder, sums: &Sums, file: &DataFile) -> Result<u64> {
     let (mut count, mut is_own, mut has_writes) = (0, true, false);
-    read_file(directory, sums, file, |outcome| {
+    read_file(folder, sums, file, |outcome| {
         is_own &= outcome.get_bool("certain").unwrap_or(false);
         if is_own {
             let mut blocks = outcome.get_array("blocks")?.into_iter().flatten().filter_map(RawBsonRef::as_document);

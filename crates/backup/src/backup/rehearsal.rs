@@ -4,7 +4,6 @@
 //! the tests that a group puts an insert to. Views and users are read and checked by the catalog's code too.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bson::{RawDocument, RawDocumentBuf};
@@ -16,6 +15,7 @@ use waybill_document::{
 };
 
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::manifest::{Collection, DataFile, Manifest, plain};
 use super::omissions::{Omissions, Omitted};
 use super::unique_keys::{KeyDigest, UniqueKeys};
@@ -33,7 +33,7 @@ struct Rules {
 
 /// Reads every byte, and checks every sum too. Returns what each collection should come to hold, by namespace.
 pub(super) fn rehearse(
-    directory: &Path,
+    folder: &Folder,
     sums: &Sums,
     manifest: &Manifest,
     omissions: &Omissions,
@@ -46,7 +46,7 @@ pub(super) fn rehearse(
         let keys = UniqueKeys::new();
         let check = |_: &mut (), file: &DataFile, failure: &Failure| {
             let (mut digest, mut own_keys) = (Digest::default(), Vec::new());
-            read_file(directory, sums, file, |document| {
+            read_file(folder, sums, file, |document| {
                 digest.add(&document);
                 progress.add(1, document.as_bytes().len() as u64);
                 let mut note = |key| {
@@ -70,12 +70,12 @@ pub(super) fn rehearse(
             is_first
         };
         collection.files.iter().filter(|_| !repeats.is_empty()).try_for_each(|file| {
-            read_file(directory, sums, file, |document| {
+            read_file(folder, sums, file, |document| {
                 rules.admit(&document, &mut is_first, omissions).map_err(plainly).with_context(|| name_of(&document))
             })
         })
     };
-    manifest.outcomes.iter().try_for_each(|file| read_file(directory, sums, file, |_| Ok(())))?;
+    manifest.outcomes.iter().try_for_each(|file| read_file(folder, sums, file, |_| Ok(())))?;
     let roles = plain(&manifest.roles).iter().map(|it| CustomRole::from_document(it)).collect::<Result<Vec<_>, _>>();
     let roles = roles.map_err(plainly).context("a role cannot be restored")?;
     for role in &roles {

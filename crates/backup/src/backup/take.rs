@@ -12,6 +12,7 @@ use waybill_client::Deployment;
 use super::archive::{FollowArgs, Pace};
 use super::checksums::Sums;
 use super::file_writer::{DATA, FileWriter};
+use super::folder::Folder;
 use super::losses::Losses;
 use super::manifest::{Collection, MANIFEST, Manifest};
 use super::omissions::Omissions;
@@ -91,7 +92,8 @@ impl BackupArgs {
     fn take(&self, deployment: &Deployment, losses: &Losses) -> Result<(Manifest, Option<anyhow::Error>)> {
         let mut client = Client::new(deployment, 0)?;
         create_directory(&self.out, 0o700)?;
-        let mut outcomes = FileWriter::create(&self.out, OUTCOMES.to_owned())?;
+        let folder = Folder::at(&self.out);
+        let mut outcomes = FileWriter::create(&folder, OUTCOMES.to_owned())?;
         let mut read_all = || {
             list_outcomes(&mut client, None, |page| outcomes.extend(page))?;
             let (time, date) = pick_time(&mut client)?;
@@ -117,12 +119,12 @@ impl BackupArgs {
         File::open(self.out.join(DATA))?.sync_all()?;
 
         let manifest = Manifest::new(time, date, collections, users_and_roles, outcomes, balancer);
-        sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
-        let read_back = Manifest::read(&self.out, &sums)?;
+        sums.0.insert(MANIFEST.to_owned(), manifest.write(&folder)?);
+        let read_back = Manifest::read(&folder, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
-        let refusal = rehearse(&self.out, &sums, &read_back, &Omissions::default(), self.jobs).err();
+        let refusal = rehearse(&folder, &sums, &read_back, &Omissions::default(), self.jobs).err();
         if refusal.is_some() {
-            verify_contents(&self.out, &sums, &read_back, self.jobs)?;
+            verify_contents(&folder, &sums, &read_back, self.jobs)?;
         }
         sums.write(&self.out)?;
         Ok((manifest, refusal))
@@ -135,10 +137,10 @@ impl BackupArgs {
             parts.extend(groups.iter().map(|group| Part { collection, group: group.clone() }));
             bytes_expected += size_of(&mut client, definition).unwrap_or(0);
         }
-        let progress = Progress::new(bytes_expected, self.mib_per_s);
+        let (folder, progress) = (Folder::at(&self.out), Progress::new(bytes_expected, self.mib_per_s));
         let copy = |client: &mut Client, Part { collection, group }: &Part, failure: &Failure| {
             ensure!(group.chars().all(char::is_alphanumeric), "{group} is not a group's name");
-            let mut file = FileWriter::create(&self.out, format!("{DATA}/{collection}-{group}.bson.zst"))?;
+            let mut file = FileWriter::create(&folder, format!("{DATA}/{collection}-{group}.bson.zst"))?;
             listed[*collection].read_from(client, group, time, |page| {
                 file.extend(page)?;
                 progress.add_all(page);

@@ -1,35 +1,36 @@
 //! Finding the repeats among more keys than fit in memory, while reading each once.
 //!
-//! A key's digest goes to one of 256 partitions, which spill to one temporary file. Each is then sorted by itself.
+//! A key's digest goes to one of 256 partitions, which spill to one scratch file. Each is then sorted by itself.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::{Read, Write};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::digest::{self, SHA256};
 use parking_lot::Mutex;
+
+use super::scratch::{Scratch, Stream};
 
 const PARTITIONS: usize = 256;
 /// A mebibyte, so 16 million keys need no file.
 const SPILL_AT: usize = 1 << 16;
 
 /// The index's number, and then 120 bits of a hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct KeyDigest([u8; 16]);
 
 pub(super) struct UniqueKeys {
     partitions: Vec<Mutex<Partition>>,
-    /// With its length.
-    spilled: Mutex<Option<(File, u64)>>,
+    scratch: Mutex<Option<Arc<Scratch>>>,
     spill_at: usize,
 }
 
 #[derive(Default)]
 struct Partition {
     held: Vec<[u8; 16]>,
-    /// Where in the file each of its earlier runs of `spill_at` digests begins.
-    runs: Vec<u64>,
+    /// Its earlier digests, `spill_at` in each.
+    runs: Vec<Stream>,
 }
 
 impl KeyDigest {
@@ -43,46 +44,48 @@ impl KeyDigest {
 impl UniqueKeys {
     pub(super) fn new() -> Self {
         let partitions = std::iter::repeat_with(Mutex::default).take(PARTITIONS).collect();
-        Self { partitions, spilled: Mutex::new(None), spill_at: SPILL_AT }
+        Self { partitions, scratch: Mutex::new(None), spill_at: SPILL_AT }
     }
 
     pub(super) fn add(&self, KeyDigest(digest): KeyDigest) -> Result<()> {
         let mut partition = self.partitions[usize::from(digest[1])].lock();
         partition.held.push(digest);
         if partition.held.len() == self.spill_at {
-            let room =
-                || format!("cannot keep 16 bytes for each key in {}; set TMPDIR", std::env::temp_dir().display());
-            let offset = self.spill(partition.held.as_flattened()).with_context(room)?;
-            partition.runs.push(offset);
+            let run = self.spill(partition.held.as_flattened()).context("cannot keep 16 bytes for each key")?;
+            partition.runs.push(run);
             partition.held.clear();
         }
         Ok(())
     }
 
-    fn spill(&self, bytes: &[u8]) -> Result<u64> {
-        let mut spilled = self.spilled.lock();
-        let (file, length) = match &mut *spilled {
-            Some(open) => open,
-            None => spilled.insert((tempfile::tempfile()?, 0)),
+    fn spill(&self, bytes: &[u8]) -> Result<Stream> {
+        let mut run = match &mut *self.scratch.lock() {
+            Some(scratch) => scratch.begin_stream(),
+            none => none.insert(Scratch::new()?).begin_stream(),
         };
-        file.write_all_at(bytes, *length)?;
-        Ok(std::mem::replace(length, *length + bytes.len() as u64))
+        run.write_all(bytes)?;
+        Ok(run.finish()?)
     }
 
     /// One for each index that has any.
     pub(super) fn repeats(self) -> Result<Vec<KeyDigest>> {
-        let (spilled, mut repeats) = (self.spilled.into_inner(), BTreeMap::new());
+        let mut repeats = BTreeMap::new();
+        self.each_repeat(|digest| _ = repeats.insert(digest.0[0], digest))?;
+        Ok(repeats.into_values().collect())
+    }
+
+    /// A key is visited once for each time that it was added after the first.
+    pub(super) fn each_repeat(self, mut visit: impl FnMut(KeyDigest)) -> Result<()> {
         for Partition { held: mut digests, runs } in self.partitions.into_iter().map(Mutex::into_inner) {
-            for offset in runs {
-                let (start, (file, _)) = (digests.len(), spilled.as_ref().expect("a run has been written"));
+            for run in runs {
+                let start = digests.len();
                 digests.resize(start + self.spill_at, [0; 16]);
-                file.read_exact_at(digests[start..].as_flattened_mut(), offset)?;
+                run.reader().read_exact(digests[start..].as_flattened_mut())?;
             }
             digests.sort_unstable_by_key(|digest| u128::from_be_bytes(*digest));
-            let pairs = digests.windows(2).filter(|pair| pair[0] == pair[1]);
-            repeats.extend(pairs.map(|pair| (pair[0][0], KeyDigest(pair[0]))));
+            digests.windows(2).filter(|pair| pair[0] == pair[1]).for_each(|pair| visit(KeyDigest(pair[0])));
         }
-        Ok(repeats.into_values().collect())
+        Ok(())
     }
 }
 

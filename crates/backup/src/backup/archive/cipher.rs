@@ -6,11 +6,14 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use data_encoding::HEXLOWER_PERMISSIVE;
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 pub(super) struct Cipher(RandomizedNonceKey);
 
 impl Cipher {
     pub(super) fn read(key_file: &Path) -> Result<Self> {
+        // A core dump would put the key, and whatever has been decrypted, on a disk.
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         let text = fs::read(key_file).with_context(|| format!("cannot read {}", key_file.display()))?;
         let bytes = HEXLOWER_PERMISSIVE.decode(text.trim_ascii()).ok();
         let key = bytes.and_then(|bytes| RandomizedNonceKey::new(&AES_256_GCM, &bytes).ok());

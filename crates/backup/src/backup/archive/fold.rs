@@ -3,7 +3,6 @@
 //! Invariant: the same base and time give the same bytes. An interrupted restore knows what it has loaded by their sums.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use bson::{Document, RawDocument, Timestamp};
@@ -20,6 +19,7 @@ use super::stream::{collection_of, time_of};
 use super::update::Version;
 use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
+use crate::backup::folder::Folder;
 use crate::backup::lost_group::Inventory;
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
@@ -28,7 +28,6 @@ use crate::backup::shard_keys::{key_of_document, key_of_event};
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, check_open};
 use crate::definition::{Definition, STAGING};
-use crate::directories::create_directory;
 use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
@@ -54,10 +53,10 @@ pub(in crate::backup) fn fold(
     moment: Moment,
     choices: &[String],
     own: Share,
-    out: &Path,
+    out: &Folder,
     jobs: u16,
     problems: &Problems,
-) -> Result<Inventory> {
+) -> Result<(Sums, Inventory)> {
     let point = moment.locate(archive, jobs)?;
     let listed = collections_at(archive, &point)?;
     let inventory = listed.iter().map(|it| (it.definition.namespace(), it.identity.clone())).collect();
@@ -67,7 +66,6 @@ pub(in crate::backup) fn fold(
     let partitions =
         with_a_sound_base(archive, &point, |it| read_archive(archive, it, point.time, &wanted, own, jobs))?;
 
-    create_directory(&out.join(DATA), 0o700)?;
     let (places, progress) = (Vec::from_iter(0..partitions.len()), Progress::new(0, None));
     let fold_one = |_: &mut (), &place: &usize, _: &Failure| {
         fold_partition(&partitions[place], place, &wanted, out, &progress, problems)
@@ -91,7 +89,7 @@ pub(in crate::backup) fn fold(
     let balancer = point.last_early.balancer;
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
     sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
-    sums.write(out).map(|()| inventory)
+    Ok((sums, inventory))
 }
 
 /// Leaves out what a `$out` or a restore had half written.
@@ -172,7 +170,7 @@ fn fold_partition(
     partition: &Partition,
     place: usize,
     wanted: &Wanted,
-    out: &Path,
+    out: &Folder,
     progress: &Progress,
     problems: &Problems,
 ) -> Result<Vec<(u64, (DataFile, String))>> {

@@ -1,18 +1,19 @@
-//! Grouping more records than fit in memory, by the hashes of their keys, in files that vanish with the process.
+//! Grouping more records than fit in memory, by the hashes of their keys, in scratch files.
 //!
 //! Invariant: all the records of one key end in one partition, in the order in which they were added.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bson::RawDocument;
 use crc::{CRC_64_XZ, Crc};
 use parking_lot::Mutex;
 
+use crate::backup::scratch::{Scratch, Stream, StreamWriter};
+
 /// What one thread holds in memory, unless it is all of one key.
 pub(super) const PARTITION_BYTES_MAX: u64 = 64 << 20;
-/// Each is an open file, and a compressor.
+/// Each has a compressor.
 const WIDTH_MAX: u64 = 64;
 static HASH: Crc<u64> = Crc::<u64>::new(&CRC_64_XZ);
 
@@ -29,14 +30,14 @@ pub(super) struct Label {
 }
 
 struct Filling {
-    output: BufWriter<zstd::Encoder<'static, File>>,
+    output: BufWriter<zstd::Encoder<'static, StreamWriter>>,
     bytes: u64,
     first_hash: Option<u64>,
     has_several_hashes: bool,
 }
 
 pub(super) struct Partition {
-    file: File,
+    stream: Stream,
     bytes: u64,
     bytes_max: u64,
     has_several_hashes: bool,
@@ -49,8 +50,9 @@ pub(super) fn hash_of(key: &[u8]) -> u64 {
 
 impl Partitions {
     pub(super) fn new(bytes_expected: u64, bytes_max: u64) -> Result<Self> {
+        let scratch = Scratch::new()?;
         let begin = |_| {
-            let output = BufWriter::new(zstd::Encoder::new(tempfile::tempfile()?, 1)?);
+            let output = BufWriter::new(zstd::Encoder::new(scratch.begin_stream(), 1)?);
             Ok(Mutex::new(Filling { output, bytes: 0, first_hash: None, has_several_hashes: false }))
         };
         // With room to spare, so that few have to be divided again.
@@ -64,7 +66,7 @@ impl Partitions {
         let (mut part, hash) = (self.parts[(hash % width) as usize].lock(), hash / width);
         part.has_several_hashes |= *part.first_hash.get_or_insert(hash) != hash;
         for bytes in [&hash.to_le_bytes()[..], &[label.kind], &label.number.to_le_bytes(), document.as_bytes()] {
-            part.output.write_all(bytes).context("cannot write in TMPDIR")?;
+            part.output.write_all(bytes)?;
             part.bytes += bytes.len() as u64;
         }
         Ok(())
@@ -73,13 +75,8 @@ impl Partitions {
     pub(super) fn finish(self) -> Result<Vec<Partition>> {
         let finish = |part: Mutex<Filling>| {
             let Filling { output, bytes, has_several_hashes, .. } = part.into_inner();
-            let file = output.into_inner().map_err(|it| it.into_error()).and_then(zstd::Encoder::finish);
-            Ok(Partition {
-                file: file.context("cannot write in TMPDIR")?,
-                bytes,
-                bytes_max: self.bytes_max,
-                has_several_hashes,
-            })
+            let stream = output.into_inner().map_err(|it| it.into_error())?.finish()?.finish()?;
+            Ok(Partition { stream, bytes, bytes_max: self.bytes_max, has_several_hashes })
         };
         self.parts.into_iter().map(finish).collect()
     }
@@ -101,8 +98,7 @@ impl Partition {
     }
 
     fn each_hashed(&self, mut visit: impl FnMut(u64, Label, &RawDocument) -> Result<()>) -> Result<()> {
-        (&self.file).rewind()?;
-        let (mut input, mut document) = (BufReader::new(zstd::Decoder::new(&self.file)?), Vec::new());
+        let (mut input, mut document) = (BufReader::new(zstd::Decoder::new(self.stream.reader())?), Vec::new());
         while !input.fill_buf()?.is_empty() {
             let (hash, [kind], number, length) =
                 (take(&mut input)?, take(&mut input)?, take(&mut input)?, take(&mut input)?);

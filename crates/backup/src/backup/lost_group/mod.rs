@@ -15,7 +15,6 @@ mod namesakes;
 mod survey;
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -33,6 +32,7 @@ use self::loss::{IN_DOUBT, Loss, REPAIRED};
 use self::namesakes::Verdict;
 use self::survey::Survey;
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::loading::AS_STORED;
 use super::losses::{Losses, list_losses};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
@@ -55,7 +55,7 @@ const KEY_DIGITS: usize = 16;
 
 pub(super) struct Repair<'a> {
     pub(super) deployment: &'a Deployment,
-    pub(super) directory: &'a Path,
+    pub(super) folder: &'a Folder,
     pub(super) sums: &'a Sums,
     pub(super) manifest: &'a Manifest,
     pub(super) inventory: Inventory,
@@ -82,7 +82,7 @@ impl<'a> Repair<'a> {
         let plan = self.plan(groups, &counts, &losses, &kinship);
         let mut deletions = Deletions::new(self.manifest.timestamp(), plan.iter().map(|(loss, _)| loss.collection));
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
-        let outcomes = Outcomes { directory: self.directory, sums: self.sums, manifest: self.manifest };
+        let outcomes = Outcomes { folder: self.folder, sums: self.sums, manifest: self.manifest };
         let is_planned = |loss: &Loss| plan.iter().any(|(it, _)| std::ptr::eq(*it, loss));
         let leaves_some = kinship.of_backup(&losses).any(|it| !it.is_marked(REPAIRED) && !is_planned(it));
         let lost_at = losses.iter().map(|loss| loss.time).min().context("no loss is on record")?;
@@ -373,7 +373,7 @@ impl<'a> Repair<'a> {
 
     fn each_document(&self, collection: &Collection, visit: impl Fn(&RawDocument) -> Result<()> + Sync) -> Result<()> {
         let read = |(): &mut (), file: &DataFile, failure: &Failure| {
-            read_file(self.directory, self.sums, file, |document| failure.check().and_then(|()| visit(&document)))
+            read_file(self.folder, self.sums, file, |document| failure.check().and_then(|()| visit(&document)))
         };
         share(&collection.files, self.jobs, |_| Ok(()), read).map(drop)
     }
@@ -386,7 +386,7 @@ impl<'a> Repair<'a> {
         mut visit: impl FnMut(Batch, &[u64], u64) -> Result<()>,
     ) -> Result<()> {
         let (mut batch, mut places, mut read) = (Batch::default(), Vec::new(), 0);
-        read_file(self.directory, self.sums, file, |document| {
+        read_file(self.folder, self.sums, file, |document| {
             if is_wanted(read, &document) {
                 if !batch.has_room_for(&document) {
                     visit(std::mem::take(&mut batch), &std::mem::take(&mut places), read)?;

@@ -21,6 +21,7 @@ use self::publishing::publish;
 use self::staging::Staging;
 use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
+use super::folder::Folder;
 use super::lost_group::{Inventory, Repair, Tally};
 use super::manifest::Manifest;
 use super::misfits::set_misfits_aside;
@@ -101,7 +102,8 @@ impl RestoreArgs {
                 "{} is an archive: give --to-time, or --list-times",
                 self.from.display()
             );
-            return self.restore_directory(&refusal, Inventory::new());
+            let (folder, sums) = (Folder::at(&self.from), Sums::read(&self.from).context(refusal.clone())?);
+            return self.restore_folder(&folder, &sums, &refusal, Inventory::new());
         }
         let archive = Archive::open(&self.from, self.key_file.as_deref()).context(refusal.clone())?;
         let Some(moment) = self.to_time else {
@@ -112,19 +114,17 @@ impl RestoreArgs {
             self.part == Share::ALL || !matches!(moment, Moment::Latest),
             "each machine could find another latest time: with --part, give one that --list-times shows"
         );
-        let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
-        let problems = Problems::default();
-        let inventory = fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs, &problems)
+        let (folder, problems) = (Folder::in_scratch()?, Problems::default());
+        let (sums, inventory) = fold(&archive, moment, &self.collection, self.part, &folder, self.jobs, &problems)
             .context(refusal.clone())?;
-        Self { from: folded.path().into(), ..self }.restore_directory(&refusal, inventory)?;
+        self.restore_folder(&folder, &sums, &refusal, inventory)?;
         problems.verdict()
     }
 
-    /// `inventory` has any collections of that time which the directory may leave out.
-    fn restore_directory(self, refusal: &str, mut inventory: Inventory) -> Result<()> {
+    /// `inventory` has any collections of that time which the folder may leave out.
+    fn restore_folder(self, folder: &Folder, sums: &Sums, refusal: &str, mut inventory: Inventory) -> Result<()> {
         let refused = || refusal.to_owned();
-        let sums = Sums::read(&self.from).with_context(refused)?;
-        let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
+        let mut manifest = Manifest::read(folder, sums).with_context(refused)?;
         inventory.extend(manifest.collections.iter().map(|it| (it.namespace(), it.identity.clone())));
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         if !self.collection.is_empty() {
@@ -140,9 +140,9 @@ impl RestoreArgs {
         }
         if manifest.is_of_first_release() {
             ensure!(self.part == Share::ALL, "a backup of format 1 cannot be restored with --part");
-            set_misfits_aside(&self.from, &sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
+            set_misfits_aside(folder, sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
         }
-        let digests = rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
+        let digests = rehearse(folder, sums, &manifest, &omissions, self.jobs).with_context(refused)?;
         omissions.take_out_of(&mut manifest);
         let mut summary = manifest.summary();
         if self.part != Share::ALL {
@@ -156,12 +156,11 @@ impl RestoreArgs {
         let deployment = self.target.connect_patiently()?;
         if !self.lost_group.is_empty() {
             let (goes_by_name, progress) = (!self.collection.is_empty(), Progress::new(0, self.mib_per_s));
-            let (deployment, directory, sums, manifest) = (&deployment, &self.from, &sums, &manifest);
             return Repair {
-                deployment,
-                directory,
+                deployment: &deployment,
+                folder,
                 sums,
-                manifest,
+                manifest: &manifest,
                 inventory,
                 goes_by_name,
                 jobs: self.jobs,
@@ -170,7 +169,7 @@ impl RestoreArgs {
             }
             .run(&self.lost_group);
         }
-        let plan = Plan { args: &self, manifest: &manifest, sums: &sums };
+        let plan = Plan { args: &self, folder, manifest: &manifest, sums };
         if !self.part.is_first() {
             match machines::help(plan, &deployment, &digests)
                 .context("this part is UNFINISHED; run it again to finish it")?

@@ -9,6 +9,7 @@ use super::RestoreArgs;
 use super::comparison::Holdings;
 use super::marker::Loaded;
 use crate::backup::checksums::Sums;
+use crate::backup::folder::Folder;
 use crate::backup::loading::LoadProgress;
 use crate::backup::manifest::{Collection, MANIFEST, Manifest, plain};
 use crate::client::Client;
@@ -19,6 +20,7 @@ use crate::key_zones::{ZoneRanges, check_zones_fit, check_zones_have_groups, lis
 #[derive(Clone, Copy)]
 pub(super) struct Plan<'a> {
     pub(super) args: &'a RestoreArgs,
+    pub(super) folder: &'a Folder,
     pub(super) manifest: &'a Manifest,
     pub(super) sums: &'a Sums,
 }

@@ -44,8 +44,8 @@ struct Publishing<'a> {
 
 impl<'a> Publishing<'a> {
     fn run(mut self, losses: &Losses, problems: &Problems) -> Result<()> {
-        let (Plan { args, manifest, sums }, run) = (self.plan, self.loaded.run.clone());
-        let (outcomes, is_whole) = (Outcomes { directory: &args.from, sums, manifest }, args.collection.is_empty());
+        let (Plan { args, folder, manifest, sums }, run) = (self.plan, self.loaded.run.clone());
+        let (outcomes, is_whole) = (Outcomes { folder, sums, manifest }, args.collection.is_empty());
         outcomes.restore(self.client, !is_whole).context("cannot restore the outcomes of transactions")?;
         let before = self.plan.holdings(self.client)?;
         if !self.loaded.has_opened_all {

@@ -225,9 +225,8 @@ impl<'a> Staging<'a> {
                 file,
             })
         }));
-        let Self { plan: Plan { args, sums, .. }, deployment, .. } = self;
-        Loader { deployment, directory: &args.from, sums, marker, jobs: args.jobs, mib_per_s: args.mib_per_s }
-            .load(&files, earlier)
+        let Self { plan: Plan { args, folder, sums, .. }, deployment, .. } = self;
+        Loader { deployment, folder, sums, marker, jobs: args.jobs, mib_per_s: args.mib_per_s }.load(&files, earlier)
     }
 
     fn end_loading(&mut self, run: &str) -> Result<Loaded> {
