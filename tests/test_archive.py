@@ -10,6 +10,7 @@ import signal
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -527,6 +528,26 @@ def test_an_encrypted_archive_needs_its_key(source, target, tmp_path):
         assert complaint in restore(new.uri, archive, moment, "--key-file", tmp_path / name, succeeds=False)
     restore(new.uri, archive, moment, *key)
     assert everything(restored) == everything(client)
+
+
+def test_a_restore_leaves_nothing_readable_in_tmpdir(source, target, tmp_path, monkeypatch):
+    (old, client), (new, _), archive, scratch = source, target, tmp_path / "archive", tmp_path / "scratch"
+    (tmp_path / "key").write_text(secrets.token_hex(32))
+    key, secret, held = ["--key-file", tmp_path / "key"], os.urandom(4000), []
+    client.shop.things.insert_one({"secret": secret})
+    with following(old.uri, archive, *key):
+        pass
+    scratch.mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    with (
+        relay(new, lambda name, *_: name == "insert" and not held.append(name)) as uri,
+        started("restore", "--uri", uri, "--from", archive, "--to-time", "latest", *key) as process,
+    ):
+        eventually(lambda: held, "it is loading")
+        process.send_signal(signal.SIGSTOP)
+        assert not list(scratch.iterdir())
+        stored = b"".join(it.read_bytes() for it in Path(f"/proc/{process.pid}/fd").iterdir() if it.is_file())
+        assert len(stored) > len(secret) and secret[2000:2016] not in stored
 
 
 def test_an_archive_in_s3_is_fenced_and_pruned(source, target, tmp_path):

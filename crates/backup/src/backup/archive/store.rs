@@ -147,3 +147,55 @@ fn open_bucket(bucket: &str, prefix: &str) -> Result<Box<dyn ObjectStore>> {
     }
     Ok(Box::new(PrefixStore::new(builder.build()?, prefix)))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use object_store::ClientOptions;
+
+    use super::*;
+
+    const BYTES: &str = "a chunk";
+
+    /// A store on loopback that answers no upload until it has `stored`, and then refuses them all. It hangs up on the first.
+    fn unanswering_store(stored: &'static str) -> Store {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(Duration::from_millis(500)))
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_bucket_name("backups")
+            .with_access_key_id("archiver")
+            .with_secret_access_key("only-for-this-test");
+        std::thread::spawn(move || {
+            let mut connections = listener.incoming().flatten().map(|mut it| (is_upload(&mut it), it));
+            drop(connections.next());
+            let _left_to_time_out = connections.next();
+            for (is_upload, mut connection) in connections {
+                let (status, body) = if is_upload { (412, "") } else { (200, stored) };
+                let headers = "Connection: close\r\nETag: 1\r\nLast-Modified: Fri, 01 Jan 2027 00:00:00 GMT";
+                _ = write!(
+                    connection,
+                    "HTTP/1.1 {status} \r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+                    body.len()
+                );
+            }
+        });
+        Store { objects: Box::new(builder.build().unwrap()), is_remote: true, runtime: Runtime::new().unwrap() }
+    }
+
+    /// Reads the whole request.
+    fn is_upload(connection: &mut TcpStream) -> bool {
+        let mut input = BufReader::new(connection);
+        let head = Vec::from_iter(input.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        head.first().is_some_and(|line| line.starts_with("PUT")) && input.read_exact(&mut [0; BYTES.len()]).is_ok()
+    }
+
+    #[test]
+    fn an_upload_that_is_not_answered_is_repeated_and_tells_its_own_copy_from_a_rivals() {
+        for stored in [BYTES, "a rival's"] {
+            assert_eq!(unanswering_store(stored).create("data/1", BYTES.as_bytes()).unwrap(), stored == BYTES);
+        }
+    }
+}
