@@ -87,6 +87,38 @@ def test_a_repair_names_what_may_be_lost_and_doubles_nothing(own, tmp_path):
         assert "Restored 0 documents" in repair(cluster, tmp_path)
 
 
+def test_a_repair_gives_no_key_to_a_second_document_but_keeps_the_backups_duplicates(own, tmp_path):
+    cluster, client = own
+    caseless = {"locale": "en", "strength": 2}
+    accounts = client.freight.create_collection("accounts", collation=caseless)
+    log = client.freight.create_collection("log", capped=True, size=1 << 20)
+    logins = {"taken": "ada", "old 1": "bob", "old 2": "bob", "both taken 1": "cy", "both taken 2": "cy", "mixed": ["bob", "ada"]}
+    logins |= {"empty 1": [], "empty 2": [], "raced": "dee", "respelt": "eve"}
+    for collection in accounts, log:
+        collection.insert_many({"_id": id, "login": login} for id, login in logins.items())
+        collection.create_index("login")
+        client.freight.command("collMod", collection.name, index={"name": "login_1", "prepareUnique": True})
+        client.admin.command("moveCollection", collection.full_name, toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    raced = []
+
+    def race(_name, command, _frame):
+        if command.get("insert") == "accounts" and not raced:
+            raced.append(accounts.insert_many([{"_id": "racer", "login": "dee"}, {"_id": "RESPELT", "login": "fay"}]))
+
+    with losing(cluster, client, "g1"), relay(cluster, race) as uri:
+        accounts.insert_one({"_id": "new", "login": ["ADA", "cy"]})
+        log.insert_one({"_id": "new", "login": ["ada", "cy"]})
+        said = waybill("restore", "--uri", uri, "--from", tmp_path, "--lost-group", "g1", succeeds=False)
+        common = {"new", "old 1", "old 2", "empty 1", "empty 2"}
+        assert set(ids(accounts.find())) == common | {"racer", "RESPELT"} and set(ids(log.find())) == common | {"raced", "respelt"}
+        assert "9 items were left out" in said
+        for collection in accounts, log:
+            collection.delete_many({"_id": {"$in": ["new", "racer"]}})
+        repair(cluster, tmp_path)
+        assert [collection.count_documents({}) for collection in (accounts, log)] == [len(logins)] * 2
+
+
 def test_a_repair_undoes_no_deletion_since_the_loss_even_while_it_runs(own, tmp_path):
     cluster, client = own
     pallets, scans = laid_out(client, "pallets", "site", ["g0", "g1"]), client.freight.scans
@@ -110,7 +142,7 @@ def test_a_repair_undoes_no_deletion_since_the_loss_even_while_it_runs(own, tmp_
         assert not client.admin.command("changeStreamStatus")["consumers"]
 
 
-def test_a_repair_says_so_if_deletions_have_passed_out_of_the_history(own, tmp_path):
+def test_a_repair_refuses_to_begin_if_deletions_have_passed_out_of_the_history(own, tmp_path):
     cluster, client = own
     crates = laid_out(client, "crates", "_id", ["g0", "g1"])
     for id, day in (11, "monday"), (12, "tuesday"):
@@ -125,9 +157,12 @@ def test_a_repair_says_so_if_deletions_have_passed_out_of_the_history(own, tmp_p
             return client.admin.command("changeStreamStatus")["completeFrom"] > accepted_by
 
         eventually(is_forgotten, "the cluster has let go of the changes")
-        assert "not all deletions" in repair(cluster, tmp_path / "monday", succeeds=False)
+        for flags in [], ["--collection", crates.full_name]:
+            said = repair(cluster, tmp_path / "monday", *flags, succeeds=False)
+            assert "nothing was changed" in said and "not all deletions" in said and not ids(crates.find())
+        assert "may be back" in repair(cluster, tmp_path / "monday", "--ignore-missing-deletions")
         assert crates.delete_one({"_id": 11}).deleted_count == 1
-        assert "from another backup" in repair(cluster, tmp_path / "tuesday", succeeds=False)
+        assert "not all deletions" in repair(cluster, tmp_path / "tuesday", succeeds=False)
         assert not ids(crates.find())
 
 

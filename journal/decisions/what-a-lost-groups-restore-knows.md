@@ -22,7 +22,7 @@ That [missed the successor's first deletions](../bugs/backups/bug-lost_group_res
 
 A change of shard key is a deletion and an insert in one transaction. So a transaction's deletion from before a loss proves nothing: its insert may have been lost.
 
-The consumer and the note `deletionsKept.GROUP.N` are documents that format 30 reads or ignores, so there is no gate. A loss that it accepted has no note, and its restore only warns.
+The consumer and the note `deletionsKept.GROUP.N` are documents that format 30 reads or ignores, so there is no gate. A loss that it accepted has no note, and its restore [is refused unless told to go on](../bugs/backups/bug-lost_group_restore_brings_back_deletions_that_left_the_history.md).
 
 **Costs.** From the acceptance, every group records its changes, and keeps up to `retentionMiB` until the restore. The restore needs every group, reads all of that history, and holds the keys of the
 deletions in memory. An operator who restores nothing must release the consumer. Deletions from before the acceptance are known only if something else had turned recording on.

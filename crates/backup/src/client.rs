@@ -511,8 +511,12 @@ pub(crate) fn may_pass(code: Option<i32>) -> bool {
 
 impl Refusal {
     pub(crate) fn is_of_a_taken_id(&self) -> bool {
-        self.code == Code::DuplicateKey.0
-            && self.message.split(" dup key").next().is_some_and(|it| it.ends_with(" index: _id_"))
+        self.index_of_taken_key() == Some("_id_")
+    }
+
+    pub(crate) fn index_of_taken_key(&self) -> Option<&str> {
+        let (_, index) = self.message.split(" dup key").next()?.rsplit_once(" index: ")?;
+        (self.code == Code::DuplicateKey.0).then_some(index)
     }
 
     fn of_documents(reply: &RawDocument) -> Result<Vec<(usize, Self)>> {

@@ -1,7 +1,8 @@
 //! `waybill restore --lost-group`: putting back the documents of the ranges that went with a group.
 //!
 //! Invariant: it only inserts, and only documents whose keys the group owned when it was lost, whose `_id` nothing has taken
-//! since, and which no group that is left has seen deleted. Any other that may have gone with the group is named, and fails the
+//! since, and which no group that is left has seen deleted. It refuses to begin, or to go on, unless they have all those deletions on record.
+//! Any other that may have gone with the group is named, and fails the
 //! command. The cluster remembers how far it has come, so a second run does only what the first has left.
 //!
 //! Before it inserts, it has the cluster refuse every repeat of a write that the backup holds, and mark the transactions left in part.
@@ -9,9 +10,11 @@
 
 mod deletions;
 mod file_progress;
+mod insertion;
 mod kinship;
 mod loss;
 mod namesakes;
+mod rivals;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -19,21 +22,22 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use bson::{RawBsonRef, RawDocument, rawdoc};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::{field, show};
 
 use self::deletions::Deletions;
 use self::file_progress::FileProgress;
+use self::insertion::{Insertion, Obstacle};
 pub(super) use self::kinship::Inventory;
 use self::kinship::Kinship;
 use self::loss::{IN_DOUBT, Loss, REPAIRED};
 use self::namesakes::Verdict;
+use self::rivals::Rivals;
 use self::survey::Survey;
 use super::checksums::Sums;
 use super::folder::Folder;
-use super::loading::AS_STORED;
 use super::losses::{Losses, list_losses};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
 use super::outcomes::Outcomes;
@@ -61,6 +65,7 @@ pub(super) struct Repair<'a> {
     pub(super) inventory: Inventory,
     /// The operator has named the collections, so one that has been replaced is restored all the same.
     pub(super) goes_by_name: bool,
+    pub(super) ignores_missing_deletions: bool,
     pub(super) jobs: u16,
     pub(super) progress: Progress,
     pub(super) tally: Tally,
@@ -82,6 +87,9 @@ impl<'a> Repair<'a> {
         let plan = self.plan(groups, &counts, &losses, &kinship);
         let mut deletions = Deletions::new(self.manifest.timestamp(), plan.iter().map(|(loss, _)| loss.collection));
         deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
+        for (loss, _) in plan.iter().filter(|(loss, collection)| !self.files_left(loss, collection).is_empty()) {
+            self.check_deletions_known(loss, &deletions).context("nothing was changed")?;
+        }
         let outcomes = Outcomes { folder: self.folder, sums: self.sums, manifest: self.manifest };
         let is_planned = |loss: &Loss| plan.iter().any(|(it, _)| std::ptr::eq(*it, loss));
         let leaves_some = kinship.of_backup(&losses).any(|it| !it.is_marked(REPAIRED) && !is_planned(it));
@@ -217,35 +225,25 @@ impl<'a> Repair<'a> {
         collection: &Collection,
         deletions: &Mutex<Deletions>,
     ) -> Result<bool> {
-        let (named, namespace) = (self.named_mark(), loss.namespace());
-        let mut files = collection.files.clone();
-        files.retain(|file| !self.progress_of(loss, file).is_finished(file.documents));
+        let (named, files) = (self.named_mark(), self.files_left(loss, collection));
         if files.is_empty() && loss.is_marked(&named) && loss.is_marked(REPAIRED) {
             return Ok(true);
-        }
-        if !files.is_empty()
-            && !self.goes_by_name
-            && !deletions.lock().cover(loss)
-            && self.has_other_files(loss, collection)
-        {
-            let problem = format!(
-                "loss {} of {} has been made good from another backup, and what was deleted since is not on record. To put this \
-                 one's documents back all the same, run again with --collection {namespace}",
-                loss.number, loss.group
-            );
-            self.tally.problems.report(&namespace, problem);
-            return Ok(false);
         }
         let client = &mut Client::new(self.deployment, 0)?;
         client.begin_changes(&loss.database)?;
         loss.note_source(client, self.manifest.timestamp())?;
         let survey = Survey::new(loss, losses, loss.check_name(client)?);
         self.fill_in(&survey, collection, deletions)?;
+        let read_backup = |visit: &(dyn Fn(&RawDocument) -> Result<()> + Sync)| self.each_document(collection, visit);
+        let insertion = Insertion { loss, survey: &survey, rivals: Rivals::new(client, loss, &survey, &read_backup)? };
         let refused = self.for_each_file(&files, |client, file, failure| {
-            self.put_back(client, loss, file, &survey, deletions, failure)
+            self.put_back(client, &insertion, file, deletions, failure)
         })?;
+        if !files.is_empty() && !deletions.lock().cover(loss) {
+            eprintln!("warning: documents that were deleted from {} since the loss may be back", loss.namespace());
+        }
         if !loss.is_marked(&named) {
-            self.name_doubts(client, loss, collection, &survey, deletions.lock().cover(loss))?;
+            self.name_doubts(client, loss, collection, &survey)?;
             loss.raise(client, &named, 1)?;
         }
         let is_finished = refused.iter().all(|&count| count == 0);
@@ -255,9 +253,22 @@ impl<'a> Repair<'a> {
         Ok(is_finished)
     }
 
-    fn has_other_files(&self, loss: &Loss, collection: &Collection) -> bool {
-        let own = BTreeSet::from_iter(collection.files.iter().map(|file| self.key_of(&file.path)));
-        loss.progress.iter().flatten().any(|(key, _)| key.len() == KEY_DIGITS && !own.contains(key.as_str()))
+    fn files_left(&self, loss: &Loss, collection: &Collection) -> Vec<DataFile> {
+        let is_left = |file: &&DataFile| !self.progress_of(loss, file).is_finished(file.documents);
+        collection.files.iter().filter(is_left).cloned().collect()
+    }
+
+    /// Fails if a document that was deleted after the loss could come back.
+    fn check_deletions_known(&self, loss: &Loss, deletions: &Deletions) -> Result<()> {
+        ensure!(
+            self.ignores_missing_deletions || deletions.cover(loss),
+            "not all deletions since loss {} of {} are on record, so documents that were deleted from {} could come back. To put the \
+             backup's documents back all the same, run again with --ignore-missing-deletions",
+            loss.number,
+            loss.group,
+            loss.namespace()
+        );
+        Ok(())
     }
 
     fn fill_in(&self, survey: &Survey, collection: &Collection, deletions: &Mutex<Deletions>) -> Result<()> {
@@ -277,9 +288,8 @@ impl<'a> Repair<'a> {
     fn put_back(
         &self,
         client: &mut Client,
-        loss: &Loss,
+        insertion @ Insertion { loss, survey, .. }: &Insertion,
         file: &DataFile,
-        survey: &Survey,
         deletions: &Mutex<Deletions>,
         failure: &Failure,
     ) -> Result<usize> {
@@ -289,7 +299,9 @@ impl<'a> Repair<'a> {
         self.each_batch(file, is_left, |found, places, done| {
             failure.check()?;
             survey.learn_of_deletions(client, deletions)?;
-            let (mut batch, mut sent) = (Batch::default(), Vec::new());
+            // A group may let go of its history while this runs.
+            self.check_deletions_known(loss, &deletions.lock())?;
+            let (mut batch, mut sent) = (Vec::new(), Vec::new());
             for (document, &place) in found.documents.into_iter().zip(places) {
                 match survey.judge(&document)? {
                     Verdict::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
@@ -306,7 +318,7 @@ impl<'a> Repair<'a> {
                     }
                 }
             }
-            let refused = BTreeSet::from_iter(self.insert(client, loss, &batch)?.into_iter().map(|it| sent[it]));
+            let refused = BTreeSet::from_iter(self.insert(client, insertion, &batch)?.into_iter().map(|it| sent[it]));
             refusals += refused.len();
             loss.check_name(client)?;
             progress.note(client, places, &refused, done)
@@ -314,36 +326,25 @@ impl<'a> Repair<'a> {
         Ok(refusals)
     }
 
-    /// Gives the places in `batch` of those that are still not there.
-    fn insert(&self, client: &mut Client, loss: &Loss, batch: &Batch) -> Result<Vec<usize>> {
-        if batch.documents.is_empty() {
-            return Ok(Vec::new());
+    /// Gives the places among `documents` of those that are still not there.
+    fn insert(&self, client: &mut Client, insertion: &Insertion, documents: &[RawDocumentBuf]) -> Result<Vec<usize>> {
+        let (obstacles, mut refused) = (insertion.run(client, documents)?, Vec::new());
+        let bytes = documents.iter().map(|it| it.as_bytes().len() as u64).sum();
+        self.progress.add((documents.len() - obstacles.len()) as u64, bytes);
+        for (place, obstacle) in obstacles {
+            match obstacle {
+                Obstacle::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
+                Obstacle::Refused(refusal) => {
+                    self.tally.problems.report(label(insertion.loss, &documents[place]), refusal);
+                    refused.push(place);
+                }
+            }
         }
-        let refusals = client.insert((&loss.database, &loss.name), batch, AS_STORED)?;
-        self.progress.add(batch.documents.len().saturating_sub(refusals.len()) as u64, batch.bytes());
-        let (present, others): (Vec<_>, Vec<_>) = refusals.into_iter().partition(|(_, it)| it.is_of_a_taken_id());
-        self.tally.kept.fetch_add(present.len() as u64, Relaxed);
-        for (place, refusal) in &others {
-            self.tally.problems.report(label(loss, batch.documents.get(*place).context("a malformed reply")?), refusal);
-        }
-        Ok(others.into_iter().map(|(place, _)| place).collect())
+        Ok(refused)
     }
 
     /// It reads every file, so it also names those that an interrupted run has passed over.
-    fn name_doubts(
-        &self,
-        client: &mut Client,
-        loss: &Loss,
-        collection: &Collection,
-        survey: &Survey,
-        has_deletions: bool,
-    ) -> Result<()> {
-        let unrecorded = "not all deletions since the loss are on record, so documents that were deleted may be back";
-        match (has_deletions, loss.deletions_kept_from) {
-            (true, _) => {}
-            (false, Some(_)) => self.tally.problems.report(loss.namespace(), unrecorded),
-            (false, None) => eprintln!("warning: {}: {unrecorded}", loss.namespace()),
-        }
+    fn name_doubts(&self, client: &mut Client, loss: &Loss, collection: &Collection, survey: &Survey) -> Result<()> {
         if !survey.is_needed() {
             return Ok(());
         }

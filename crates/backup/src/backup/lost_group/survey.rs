@@ -43,14 +43,26 @@ impl<'a> Survey<'a> {
         self.loss.took(document) || self.loss.has_changeable_key() && !self.losses.iter().any(|it| it.took(document))
     }
 
-    pub(super) fn look_up(&self, client: &mut Client, documents: &[RawDocumentBuf]) -> Result<()> {
-        let ids: RawArrayBuf = documents.iter().filter_map(|it| field(it, "_id")).collect();
-        let find = rawdoc! {"find": self.loss.name.as_str(), "filter": {"_id": {"$in": ids}}};
+    /// Gives the places of the live documents that have these ones' `_id`s, by their names.
+    pub(super) fn find_live<'b>(
+        &self,
+        client: &mut Client,
+        documents: impl Iterator<Item = &'b RawDocumentBuf>,
+    ) -> Result<BTreeMap<Vec<u8>, BTreeSet<Place>>> {
+        let ids: RawArrayBuf = documents.filter_map(|it| field(it, "_id")).collect();
         let mut live = BTreeMap::<_, BTreeSet<_>>::new();
-        client.each(&self.loss.database, &find, |found| {
-            live.entry(self.name_of(found)?).or_default().insert(self.place_of(found)?);
-            Ok(())
-        })?;
+        if !ids.is_empty() {
+            let find = rawdoc! {"find": self.loss.name.as_str(), "filter": {"_id": {"$in": ids}}};
+            client.each(&self.loss.database, &find, |found| {
+                live.entry(self.name_of(found)?).or_default().insert(self.place_of(found)?);
+                Ok(())
+            })?;
+        }
+        Ok(live)
+    }
+
+    pub(super) fn look_up(&self, client: &mut Client, documents: &[RawDocumentBuf]) -> Result<()> {
+        let live = self.find_live(client, documents.iter())?;
         for document in documents {
             let (name, own, is_lost) = (self.name_of(document)?, self.place_of(document)?, self.loss.took(document));
             let places = live.get(&name).cloned().unwrap_or_default();
@@ -101,13 +113,14 @@ impl<'a> Survey<'a> {
         })
     }
 
-    fn name_of(&self, document: &RawDocument) -> Result<Vec<u8>> {
+    /// Its `_id`, under the collation.
+    pub(super) fn name_of(&self, document: &RawDocument) -> Result<Vec<u8>> {
         let mut name = Vec::new();
         self.collation.encode(field(document, "_id").context("a document has no _id")?, &mut name)?;
         Ok(name)
     }
 
-    fn place_of(&self, document: &RawDocument) -> Result<Place> {
+    pub(super) fn place_of(&self, document: &RawDocument) -> Result<Place> {
         Ok(Place { key: key_of_document(document, &self.loss.shard_key), id: id_of(document)? })
     }
 }

@@ -56,6 +56,9 @@ pub struct RestoreArgs {
     /// Put back only the ranges that this group owned when it lost its disks, and replace nothing. May be repeated
     #[arg(long, value_name = "GROUP", conflicts_with_all = ["drop", "replace_users"])]
     lost_group: Vec<String>,
+    /// Put a lost group's documents back though the deletions since its loss are no longer all on record. Deleted ones may return
+    #[arg(long, requires = "lost_group")]
+    ignore_missing_deletions: bool,
     /// Restore only this DATABASE.COLLECTION, or all of DATABASE.*, and no users. May be repeated
     #[arg(long, short, value_name = "NAMESPACE", conflicts_with = "replace_users")]
     collection: Vec<String>,
@@ -163,6 +166,7 @@ impl RestoreArgs {
                 manifest: &manifest,
                 inventory,
                 goes_by_name,
+                ignores_missing_deletions: self.ignore_missing_deletions,
                 jobs: self.jobs,
                 progress,
                 tally: Tally::default(),

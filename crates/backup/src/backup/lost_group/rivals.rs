@@ -1,0 +1,147 @@
+//! Finding whether an application has taken a lost document's `_id`, or its key in an index that has `prepareUnique`.
+//!
+//! An ordinary insert is refused by any holder of such a key, and one with `allowTwins` by none. Neither is right for a backup that
+//! has twins, or duplicates from before the index was prepared. So a holder is a *rival* unless the backup has it with that key too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use parking_lot::Mutex;
+use waybill_document::{Error, IndexSpec, field};
+
+use super::loss::Loss;
+use super::namesakes::Place;
+use super::survey::Survey;
+use crate::backup::unique_keys::{KeyDigest, UniqueKeys};
+use crate::client::Client;
+use crate::definition::{Definition, PREPARE_UNIQUE};
+
+/// The number of the index on `_id`. The prepared ones follow it.
+const ID_INDEX: u8 = 0;
+
+/// Passes on every document that the backup has of the collection.
+pub(super) type ReadBackup<'a> = &'a (dyn Fn(&(dyn Fn(&RawDocument) -> Result<()> + Sync)) -> Result<()> + Sync);
+
+pub(super) struct Rivals<'a> {
+    loss: &'a Loss,
+    survey: &'a Survey<'a>,
+    /// Each with its collation, as a command names that.
+    prepared: Vec<(IndexSpec, RawDocumentBuf)>,
+    read_backup: ReadBackup<'a>,
+    /// Each key that repeats in the backup, paired with each of its holders there. Most repairs never need them.
+    old_duplicates: Mutex<Option<Arc<BTreeSet<KeyDigest>>>>,
+}
+
+impl<'a> Rivals<'a> {
+    pub(super) fn new(
+        client: &mut Client,
+        loss: &'a Loss,
+        survey: &'a Survey<'a>,
+        read_backup: ReadBackup<'a>,
+    ) -> Result<Self> {
+        let live = Definition::list(client, &loss.database, Some(&loss.name))?.pop().unwrap_or_default();
+        let mut prepared = Vec::new();
+        for index in live.secondary_indexes().filter(|index| field(index, PREPARE_UNIQUE).is_some()) {
+            let spec = IndexSpec::parse(&IndexSpec::to_make_again(index, &live.options))?;
+            let collation = index.get_document("collation").map_or(rawdoc! {"locale": "simple"}, ToOwned::to_owned);
+            prepared.push((spec, collation));
+        }
+        Ok(Self { loss, survey, prepared, read_backup, old_duplicates: Mutex::default() })
+    }
+
+    pub(super) fn knows_index(&self, name: &str) -> bool {
+        self.prepared.iter().any(|(index, _)| index.name() == name)
+    }
+
+    /// Whether the backup has no twin of this `_id` in that place.
+    pub(super) fn is_new_namesake(&self, name: &[u8], place: &Place) -> Result<bool> {
+        Ok(!self.old_duplicates()?.contains(&holding(ID_INDEX, name, place)))
+    }
+
+    /// The error for the first of its keys that a rival holds.
+    pub(super) fn find_taken_key(&self, client: &mut Client, document: &RawDocument) -> Result<Option<Error>> {
+        for (number, prepared @ (index, _)) in (ID_INDEX + 1..).zip(&self.prepared) {
+            for key in keys_in(index, document) {
+                let taken = index.duplicate_key_error(&self.loss.namespace(), document, Some(&key));
+                if let Some(holder) = self.find_holder(client, prepared, &key, &taken)?
+                    && !self.old_duplicates()?.contains(&holding(number, &key, &holder))
+                {
+                    return Ok(Some(taken));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// One is enough: while a document of the backup holds the key, the index lets no other take it.
+    fn find_holder(
+        &self,
+        client: &mut Client,
+        (index, collation): &(IndexSpec, RawDocumentBuf),
+        key: &[u8],
+        taken: &Error,
+    ) -> Result<Option<Place>> {
+        let details = RawDocument::from_bytes(taken.details.as_deref().context("a duplicate has no key")?)?;
+        let mut clauses = RawArrayBuf::from_iter(index.partial_filter());
+        for (path, value) in details.get_document("keyValue")?.iter().flatten() {
+            // That is the key of an empty array, and no filter may name it.
+            let value: RawBson = if value == RawBsonRef::Undefined { RawArrayBuf::new().into() } else { value.into() };
+            clauses.push(rawdoc! {(path): {"$eq": value}});
+        }
+        let find =
+            rawdoc! {"find": self.loss.name.as_str(), "filter": {"$and": clauses}, "collation": collation.clone()};
+        let mut cursor = client.open(&self.loss.database, &find)?;
+        while let Some(matches) = cursor.next(client, &rawdoc! {})? {
+            if let Some(holder) = matches.into_iter().find(|it| keys_in(index, it).iter().any(|own| own == key)) {
+                let place = self.survey.place_of(holder)?;
+                cursor.close(client);
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    fn old_duplicates(&self) -> Result<Arc<BTreeSet<KeyDigest>>> {
+        Ok(match &mut *self.old_duplicates.lock() {
+            Some(known) => known.clone(),
+            unknown => unknown.insert(Arc::new(self.find_old_duplicates()?)).clone(),
+        })
+    }
+
+    /// It reads the backup twice, so that only the keys that repeat are held in memory.
+    fn find_old_duplicates(&self) -> Result<BTreeSet<KeyDigest>> {
+        let (all, mut repeated, found) = (UniqueKeys::new(), BTreeSet::new(), Mutex::new(BTreeSet::new()));
+        (self.read_backup)(&|document| {
+            self.keys_of(document)?.iter().try_for_each(|(index, key)| all.add(KeyDigest::of(*index, key)))
+        })?;
+        all.each_repeat(|digest| _ = repeated.insert(digest))?;
+        (self.read_backup)(&|document| {
+            for (index, key) in self.keys_of(document)? {
+                if repeated.contains(&KeyDigest::of(index, &key)) {
+                    found.lock().insert(holding(index, &key, &self.survey.place_of(document)?));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(found.into_inner())
+    }
+
+    fn keys_of(&self, document: &RawDocument) -> Result<Vec<(u8, Vec<u8>)>> {
+        let mut keys = vec![(ID_INDEX, self.survey.name_of(document)?)];
+        for (number, (index, _)) in (ID_INDEX + 1..).zip(&self.prepared) {
+            keys.extend(keys_in(index, document).into_iter().map(|key| (number, key)));
+        }
+        Ok(keys)
+    }
+}
+
+/// A document that does not suit the index has none, and its insert is refused for that.
+fn keys_in(index: &IndexSpec, document: &RawDocument) -> Vec<Vec<u8>> {
+    index.keys(document).map(|it| it.keys.iter().map(|key| key.to_vec()).collect()).unwrap_or_default()
+}
+
+fn holding(index: u8, key: &[u8], holder: &Place) -> KeyDigest {
+    KeyDigest::of(index, &waybill_protocol::encode(&(key, &holder.key, &holder.id)))
+}
