@@ -102,6 +102,7 @@ first statement revives such an ID in the same way. So every abort would wait fo
 
 Routers could tell the catalog of refusals afterwards, as they do of writes that went on without their claim replicas. That would narrow this to a router that dies first, for a write to the catalog on each refusal. It was [built later](../bugs/lost-groups/bug-refused_id_begins_again_after_a_loss.md).
 The expected failure now restarts the router, so that it shows the case that is forced.
+The argument overlooks the statement's `$clusterTime`, which does tell a late first statement from a rerun. It holds only for a client that sends the ID again after the loss.
 
 ### Three small changes, and the guarantees
 

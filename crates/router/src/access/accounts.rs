@@ -31,7 +31,7 @@ const REFRESHED_AT_ONCE: usize = 1000;
 
 /// One user as this router knows it. Connections that have logged in hold on to it.
 pub struct Account {
-    pub name: UserName,
+    pub name: Arc<UserName>,
     pub owner: Owner,
     /// With the number of the read that found it. `None` for good, once the user has been dropped.
     user: Mutex<(u64, Option<User>)>,
@@ -71,7 +71,7 @@ impl Access {
     pub fn users_by_session(&self) -> impl Fn(SessionId) -> Option<UserName> + use<> {
         let known = lock(&self.process().accounts.known);
         let names: FxHashMap<_, _> = known.values().map(|it| (it.owner.number(), it.name.clone())).collect();
-        move |session| names.get(&session.tag()).cloned()
+        move |session| names.get(&session.tag()).map(|name| UserName::clone(name))
     }
 
     /// What to challenge a user with who does not exist. Like a real one, it is the same on every router.
@@ -81,8 +81,9 @@ impl Access {
 
     async fn load_account(&self, name: &UserName) -> Result<Option<Arc<Account>>, Cause> {
         let (accounts, owner) = (&self.process().accounts, Owner::new(self.load_key().await?, name));
-        let account =
-            |read, user| Arc::new(Account { name: name.clone(), owner, user: Mutex::new((read, Some(user))) });
+        let account = |read, user| {
+            Arc::new(Account { name: Arc::new(name.clone()), owner, user: Mutex::new((read, Some(user))) })
+        };
         if name.user == OPERATOR && name.database == ADMIN_DATABASE {
             if let (None, Some(password)) = (accounts.operator.get(), &self.config().access.operator_password) {
                 let user = self.new_root(name, password)?;
@@ -145,7 +146,7 @@ impl Access {
         let may_have_lost_a_right =
             new.as_ref().is_none_or(|new| old.inherited.differs_from(&new.inherited) || old.roles != new.roles);
         if new.is_none() {
-            lock(&self.process().accounts.known).remove(&account.name);
+            lock(&self.process().accounts.known).remove(&*account.name);
         }
         *current = (read, new);
         may_have_lost_a_right

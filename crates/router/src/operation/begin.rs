@@ -1,6 +1,9 @@
 //! Starting a command: checking out its transaction, and claiming its number.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
+use waybill_catalog::UserName;
 use waybill_document::Code;
 use waybill_protocol::TransactionId;
 
@@ -10,13 +13,14 @@ use crate::error::{Cause, Error, Result};
 impl Operations {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
     pub async fn begin(&self, context: Context) -> Result<Operation> {
-        let mut operation = self.begin_beside_claim(context).await?;
+        let mut operation = self.begin_beside_claim(context, None).await?;
         operation.await_claim().await?;
         Ok(operation)
     }
 
     /// As `begin`, but a transaction's first statement runs while its ID is claimed. Call `await_claim` before its result is used.
-    pub async fn begin_beside_claim(&self, context: Context) -> Result<Operation> {
+    /// A command with a number needs its `user`, since a restored backup may know its session only by that name.
+    pub async fn begin_beside_claim(&self, context: Context, user: Option<Arc<UserName>>) -> Result<Operation> {
         let limit = self.time_limit(context.time_limit);
         if let Some(session) = context.session {
             self.note_session_use(session);
@@ -50,6 +54,7 @@ impl Operations {
         };
         let mut operation = self.operation(scope);
         (operation.session, operation.limit, operation.first_claim) = (context.session, limit, first_claim);
+        operation.client_time = context.client_time;
         // A rerun has been through the retry limiter, and would lose again if its snapshot grew stale.
         let is_rerun = operation.transaction().is_some_and(|transaction| transaction.pass.is_some());
         operation.may_be_held_back.set(!is_rerun && !matches!(context.mode, Mode::Transaction { start: false, .. }));
@@ -61,6 +66,7 @@ impl Operations {
         if let Mode::Retryable { number } | Mode::Transaction { number, .. } = context.mode {
             operation.given_id =
                 context.given_session.or(context.session).map(|session| TransactionId { session, number });
+            operation.user = user;
         }
         if let Some(id) = operation.retryable_id() {
             let claimed = operation.limit.clone().apply(std::pin::pin!(Box::pin(self.claim_for_write(id)))).await;
@@ -86,6 +92,9 @@ impl Operation {
         if self.transaction().is_some_and(|transaction| !self.worker.is_still_running(transaction)) {
             let message = "the transaction was aborted during its first statement";
             return Err(self.fail(Cause::new(Code::NoSuchTransaction, message)));
+        }
+        if let Some(id) = self.transaction_id() {
+            self.worker.check_sent_since_loss(id, self.client_time).map_err(|cause| self.fail(cause))?;
         }
         self.transaction_mut().into_iter().for_each(|transaction| transaction.claimed_in = epoch);
         Ok(())

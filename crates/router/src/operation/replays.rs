@@ -1,19 +1,11 @@
 //! Refusing a command whose number was used before a restore; see `replays`.
 
-use waybill_catalog::UserName;
 use waybill_protocol::StatementResult;
 
 use super::Operation;
 use crate::error::Cause;
 
 impl Operation {
-    /// Only a cluster into which a backup has been restored needs the name.
-    pub fn note_user(&mut self, name: impl FnOnce() -> Option<UserName>) {
-        if self.given_id.is_some() && self.worker.restored_batches() > 0 {
-            self.user = name().map(Box::new);
-        }
-    }
-
     pub(super) fn may_be_replay(&self) -> bool {
         self.given_id.is_some_and(|given| self.worker.may_be_restored_for(given, self.user.as_deref()))
     }

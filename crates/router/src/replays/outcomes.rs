@@ -17,6 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::sync::Arc;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
@@ -42,7 +43,7 @@ pub struct Inquiry {
     /// As its client gave it.
     pub given: TransactionId,
     pub sought: Sought,
-    pub user: Option<UserName>,
+    pub user: Option<Arc<UserName>>,
     pub may_ask_of_others: bool,
     /// It is known to have been begun in this cluster.
     pub ran_here: bool,
@@ -118,7 +119,7 @@ impl Replays {
         found: &BTreeMap<SessionId, Finding>,
         inquiry: &Inquiry,
     ) -> Result<Option<Finding>, Cause> {
-        let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) else { return Ok(None) };
+        let Some(user) = inquiry.user.as_deref().filter(|_| !found.is_empty()) else { return Ok(None) };
         let mut tags = Vec::new();
         for document in self.outcomes_under(&user_prefix(user)).await? {
             tags.push(trusted(&document).get_i64("tag")? as u64);
@@ -177,7 +178,7 @@ impl Replays {
                 *best = finding.clone();
             }
         };
-        self.visit_namesakes(given, inquiry.user.as_ref(), note).await?;
+        self.visit_namesakes(given, inquiry.user.as_deref(), note).await?;
         Ok(found)
     }
 

@@ -100,7 +100,7 @@ impl Cluster {
     /// Gives the last recovery token.
     pub(crate) fn write_in(&mut self, router: usize, id: TransactionId, writes: Vec<WriteOp>) -> Result<RecoveryToken> {
         self.run(router, async move |client| {
-            let mut operation = client.worker.begin_beside_claim(client.in_transaction(id).context).await?;
+            let mut operation = client.worker.begin_beside_claim(client.in_transaction(id).context, None).await?;
             let outcomes = operation.write(STOCK, writes, true).await;
             for outcome in operation.await_claim().await.and(outcomes)? {
                 outcome.result?;
@@ -140,7 +140,7 @@ impl Client {
     }
 
     pub(crate) async fn write_all(&self, writes: Vec<WriteOp>, ordered: bool) -> Result<Vec<WriteOutcome>> {
-        let mut operation = self.worker.begin_beside_claim(self.context).await?;
+        let mut operation = self.worker.begin_beside_claim(self.context, None).await?;
         let outcomes = operation.write(STOCK, writes, ordered).await;
         let outcomes = operation.await_claim().await.and(outcomes)?;
         operation.succeed();
@@ -149,7 +149,7 @@ impl Client {
 
     /// Every document, in batches of seven.
     pub(crate) async fn find(&self, find: Find) -> Result<Vec<Document>> {
-        let mut operation = self.worker.begin_beside_claim(self.context).await?;
+        let mut operation = self.worker.begin_beside_claim(self.context, None).await?;
         let batch = operation.find(STOCK, find, Batching { size: Some(7), ..Batching::default() }).await;
         let mut batch = operation.await_claim().await.and(batch)?;
         let mut documents = std::mem::take(&mut batch.documents);

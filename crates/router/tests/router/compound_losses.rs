@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, TransactionId, request};
+use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, Timestamp, TransactionId, request};
 use waybill_router::{Advice, Batching, Mode, Status};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, Pending, SESSION_TIMEOUT};
 use crate::epochs::{FAR, NEXT, commit_with_successor, read, with_clock_ahead};
-use crate::losses::{accept_loss_of, status_or_code};
+use crate::losses::{accept_loss_of, begin_since_loss, status_or_code};
 use crate::precommitted::{hold_up, put_in_format_29};
 
 fn start_accepting_loss_of_g2(cluster: &mut Cluster) -> Pending<waybill_router::Result<()>> {
@@ -373,11 +373,53 @@ fn a_commit_outlives_a_loss_while_another_of_its_groups_drains() {
     }
 }
 
-/// Open: journal/reviews/check-of-two-rounds-and-epochs.md. Only the lost group had heard of the ID, so nothing that is left differs.
+/// A limit: journal/reviews/check-of-two-rounds-and-epochs.md. Only the lost group had heard of the ID, and its client sends
+/// it again with a new cluster time, so nothing differs from a new transaction.
 #[test]
 #[should_panic(expected = "it committed after it had been called aborted")]
 fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
     commit_after_its_refusal_is_lost(true);
+}
+
+/// Its client does not send it again: its first statement was on its way throughout, and has a cluster time from before the loss.
+#[test]
+fn nor_does_one_whose_first_statement_was_sent_before_the_loss_but_its_rerun_commits() {
+    for (router, reads) in [(0, false), (0, true), (2, false), (2, true)] {
+        let (mut cluster, sent_at) = with_refusal_that_is_lost(true);
+        let begin = |cluster: &mut Cluster, id, client_time| {
+            cluster.run(router, async move |mut it| {
+                it.context.client_time = client_time;
+                match reads {
+                    true => it.in_transaction(id).find(find(rawdoc! {})).await.map(drop),
+                    false => it.in_transaction(id).write(insert(rawdoc! { "_id": 1 })).await.map(drop),
+                }
+            })
+        };
+        let refusal = begin(&mut cluster, id(2), sent_at).unwrap_err();
+        assert_eq!((refusal.cause.code, refusal.advice), (Code::NoSuchTransaction, Advice::RerunTransaction));
+        // The refusal's reply carries this time.
+        let told = cluster.worker(router).cluster_time();
+        assert!(begin(&mut cluster, id(2), told).is_err());
+        assert!((0..3).all(|router| cluster.commit(router, id(2), None).is_err()));
+        let rerun = TransactionId { number: 2, ..id(2) };
+        begin(&mut cluster, rerun, told).unwrap();
+        cluster.commit(router, rerun, None).unwrap();
+    }
+}
+
+/// Three of each session's claim replicas are left, and they know all that was said of its numbers.
+#[test]
+fn a_first_statement_from_before_a_loss_is_served_if_its_claim_replicas_are_left() {
+    let mut cluster = Cluster::with_stock();
+    let sent_at = cluster.worker(0).cluster_time();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let first = async move |mut it: Client| {
+        it.context.client_time = sent_at;
+        it.in_transaction(id(2)).write(add(0, 1)).await
+    };
+    cluster.run(0, first).unwrap();
+    cluster.commit(0, id(2), None).unwrap();
 }
 
 #[test]
@@ -417,9 +459,11 @@ fn nor_does_one_whose_router_reports_it_only_after_the_loss() {
 }
 
 /// Router 2 refuses a later statement, and only G0's claim replicas hear of it. If it `restarts`, its report is lost with it.
-fn commit_after_its_refusal_is_lost(restarts: bool) {
+/// Also gives a cluster time from before that statement.
+fn with_refusal_that_is_lost(restarts: bool) -> (Cluster, Timestamp) {
     let mut cluster = Cluster::new(1);
     cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
+    let before = cluster.worker(0).cluster_time();
     let is_claim = |it: &Request| matches!(it, Request::Commit(CommitRequest::Claim(_)));
     hold_up(&mut cluster, move |to, it| {
         to == GroupId::CATALOG && (is_claim(it) || restarts && matches!(it, Request::Write(_)))
@@ -433,7 +477,13 @@ fn commit_after_its_refusal_is_lost(restarts: bool) {
     cluster.form_again(G0);
     accept_loss_of(&mut cluster, G0);
     cluster.heal();
-    let outcome = cluster.write_in(0, id(2), vec![insert(rawdoc! {})]).and_then(|_| cluster.commit(0, id(2), None));
+    (cluster, before)
+}
+
+fn commit_after_its_refusal_is_lost(restarts: bool) {
+    let (mut cluster, _) = with_refusal_that_is_lost(restarts);
+    let outcome =
+        begin_since_loss(&mut cluster, 0, id(2), insert(rawdoc! {})).and_then(|()| cluster.commit(0, id(2), None));
     assert!(outcome.is_err(), "it committed after it had been called aborted");
 }
 

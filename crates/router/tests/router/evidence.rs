@@ -7,7 +7,7 @@ use waybill_router::{Applied, RangeChoice, Result, Status};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
-use crate::losses::{accept_loss_of, status_or_code};
+use crate::losses::{accept_loss_of, begin_since_loss, status_or_code};
 
 fn send(cluster: &mut Cluster, router: usize, id: TransactionId, site: i32) -> Result<Applied> {
     cluster.run(router, async move |it| it.retryable(id).write(add(site, 1)).await)
@@ -136,7 +136,7 @@ fn status_of_a_transaction_after_a_silent_loss(had_committed: bool) -> Result<St
     cluster.pass(10);
     cluster.elect(GroupId::CATALOG);
     accept_loss_of(&mut cluster, G0);
-    cluster.write_in(2, id(1), vec![insert(rawdoc! {})]).unwrap();
+    begin_since_loss(&mut cluster, 2, id(1), insert(rawdoc! {})).unwrap();
     status_or_code(&mut cluster, 1, id(1))
 }
 

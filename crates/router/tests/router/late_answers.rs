@@ -84,7 +84,7 @@ fn statements() -> Vec<Statement> {
 }
 
 async fn perform(client: Client, statement: Statement) -> Result<String> {
-    let mut operation = client.worker.begin_beside_claim(client.in_transaction(id(1)).context).await?;
+    let mut operation = client.worker.begin_beside_claim(client.in_transaction(id(1)).context, None).await?;
     let show = |batch: Batch| format!("{:?}", batch.documents);
     let shown = match statement {
         Statement::Write(writes) => operation.write(STOCK, writes, true).await.map(|it| format!("{it:?}")),

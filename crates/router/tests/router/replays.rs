@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bson::rawdoc;
+use siphasher::sip128::SipHasher24;
+use waybill_catalog::UserName;
 use waybill_document::{Code, Resources, Scratch, ScratchFile};
 use waybill_protocol::{Document, GroupId, SessionId, TransactionId};
-use waybill_router::Config;
+use waybill_router::{Config, Error, format_20_namings, format_20_session};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -148,5 +150,38 @@ fn a_groups_copy_of_a_restored_route_lets_no_replay_through_wherever_the_catalog
                 break;
             }
         }
+    }
+}
+
+/// No naming of the backup finds the session: only its user's name does.
+#[test]
+fn a_user_whom_format_20_had_dropped_replays_nothing_whenever_the_router_hears_of_the_restore() {
+    const SECRET: &[u8] = b"of the old cluster";
+    let replayed = TransactionId { session: id(1).session, number: 2 };
+    for has_heard in [true, false] {
+        let mut cluster = Cluster::with_stock();
+        let key = waybill_scram::sign(SECRET, b"sessions:freight.leaver");
+        let mut stored =
+            SessionId(SipHasher24::new_with_key(key.first_chunk().unwrap()).hash(&replayed.session.0).as_bytes());
+        stored.0[..5].copy_from_slice(&key[27..]);
+        let mut outcomes = format_20_namings(SECRET, &[], &[], [stored].into_iter());
+        outcomes.push(format_20_session(stored, 0, &[0b100], true));
+        cluster.paused = Some(0);
+        let restore = async |it: Client| {
+            it.begin().await?.write("staging.part", vec![insert(rawdoc! { "site": 1, "_id": 1 })], true).await?;
+            it.begin().await?.restore_outcomes(outcomes).await?;
+            it.begin().await?.rename_collection("staging.part", STOCK, true).await
+        };
+        cluster.run(1, restore).unwrap();
+        cluster.paused = None;
+        cluster.pass(if has_heard { 2000 } else { 0 });
+        let replay = cluster.run(0, async move |it| {
+            let user = Some(Arc::new(UserName::new("leaver", "freight")));
+            let mut operation = it.worker.begin_beside_claim(it.in_transaction(replayed).context, user).await?;
+            // A router that has heard refuses even a first statement that will only read.
+            assert!(!has_heard);
+            operation.write(STOCK, vec![add(1, 1)], true).await?.remove(0).result.map_err(Error::from)
+        });
+        assert_eq!(replay.unwrap_err().cause.code, Code::TransactionTooOld, "{has_heard}");
     }
 }

@@ -58,7 +58,7 @@ impl Connection {
         self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.owner)
     }
 
-    pub(crate) fn user_name(&self) -> Option<UserName> {
+    pub(crate) fn user_name(&self) -> Option<Arc<UserName>> {
         self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.name.clone())
     }
 

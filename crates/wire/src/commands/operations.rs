@@ -235,7 +235,9 @@ fn local(host: &Host, time: Instant, each_max: usize) -> Vec<RawDocumentBuf> {
     commands.sort_by_key(|(.., running)| running.started);
     let mut transactions = host.worker.idle_transactions(time);
     transactions.sort_by_key(|transaction| transaction.began);
-    keep_fair_share(&mut commands, each_max, |(.., running)| running.account.as_ref().map(|it| it.name.clone()));
+    keep_fair_share(&mut commands, each_max, |(.., running)| {
+        running.account.as_ref().map(|it| UserName::clone(&it.name))
+    });
     if transactions.len() > each_max {
         let user_of = host.worker.users_by_session();
         keep_fair_share(&mut transactions, each_max, |transaction| user_of(transaction.id.session));

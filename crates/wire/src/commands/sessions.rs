@@ -51,7 +51,7 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<bool> {
     let inquiry = inquiry_about(call, id);
     // What ran here may have been a replay.
-    if inquiry.ran_here && !call.worker().may_be_restored_for(inquiry.given, inquiry.user.as_ref()) {
+    if inquiry.ran_here && !call.worker().may_be_restored_for(inquiry.given, inquiry.user.as_deref()) {
         return Ok(false);
     }
     is_committed(call.worker().restored_status(&inquiry).await?, if_pending)
@@ -109,7 +109,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
         None => None,
         Some(user) => match &named_owners(call, user).await?[..] {
             [(name, owner)] => {
-                whose = Some(name.clone());
+                whose = Some(name.clone().into());
                 Some(owner.session(given))
             }
             _ => return Err(Error::new(Code::BadValue, "name one user").into()),

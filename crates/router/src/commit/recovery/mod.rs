@@ -4,6 +4,7 @@ mod anchored_at_loss;
 mod epochs;
 mod forgotten_groups;
 mod in_doubt_after_loss;
+mod late_statements;
 mod loss_watermarks;
 mod new_numbers;
 mod one_round;
