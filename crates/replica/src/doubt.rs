@@ -110,7 +110,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.doubt.as_ref().is_none_or(|doubt| !self.is_denied(doubt)) {
             return;
         }
-        self.applier.tick(self.config.heartbeat);
+        self.applier.tick(self.config.heartbeat, self.majority_committed());
         self.finish_applying();
         let is_empty = self.log().end().index.0 == 0;
         if is_empty || !self.applier.is_busy() && self.set_aside(Parting::Unknown) && self.wipe_store() {

@@ -275,7 +275,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.ask_to_be_named();
         self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {
-            self.applier.tick(self.config.heartbeat);
+            self.applier.tick(self.config.heartbeat, self.majority_committed());
             self.request_echoes(overdue);
             self.send_heartbeats();
             self.tend_size();

@@ -34,6 +34,8 @@ pub(crate) struct Image {
     pub(crate) full: bool,
     /// The store finishes no write, though the log does.
     pub(crate) is_store_stuck: bool,
+    /// A stuck store finishes the write that it has in hand, and no other.
+    pub(crate) is_store_let_through: bool,
     /// The store alone has no room.
     pub(crate) is_store_full: bool,
     /// For the store and the staged files together. Only staging heeds it.
@@ -175,7 +177,7 @@ impl ReplicaStore for Disk {
 
     fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
         let mut image = self.0.borrow_mut();
-        if image.is_store_stuck {
+        if image.is_store_stuck && !std::mem::take(&mut image.is_store_let_through) {
             return None;
         }
         let (entries, through) = std::mem::take(&mut image.applying);

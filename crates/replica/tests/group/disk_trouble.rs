@@ -147,6 +147,25 @@ fn a_primary_whose_store_alone_is_stuck_hands_over_even_to_its_only_backup() {
 }
 
 #[test]
+fn a_primary_whose_store_is_stuck_stays_while_its_backups_stores_are_as_far_behind() {
+    let mut group = Group::new(10, |_| {});
+    let [primary, backups @ ..] = group.roles();
+    group.members.iter().for_each(|member| member.disk.0.borrow_mut().is_store_stuck = true);
+    group.write_every_ms = Some(5);
+    group.run(4000);
+    // Each backup ends a short write, and takes up the entries that have gathered meanwhile.
+    for backup in backups {
+        group.members[backup].disk.0.borrow_mut().is_store_let_through = true;
+    }
+    group.run(3000);
+    assert_eq!((group.primary(), group.status(primary).counters.handovers), (Some(primary), 0));
+
+    group.members[backups[0]].disk.0.borrow_mut().is_store_stuck = false;
+    group.run(1000);
+    assert_eq!(group.primary(), Some(backups[0]));
+}
+
+#[test]
 fn a_primary_whose_store_alone_is_full_hands_over() {
     let mut group = Group::new(11, |_| {});
     let [primary, ..] = group.roles();
