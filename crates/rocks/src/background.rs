@@ -1,5 +1,6 @@
 //! What the node's thread shares with the threads that flush, compact and scrub.
 
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,7 +9,8 @@ use rust_rocksdb::CompactionDecision;
 use rust_rocksdb::compaction_filter::CompactionFilter;
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rust_rocksdb::event_listener::{
-    BackgroundErrorRecoveryInfo, DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
+    BackgroundErrorRecoveryInfo, CompactionJobInfo, DBBackgroundErrorReason, EventListener, MutableStatus,
+    StatusSeverity,
 };
 use waybill_protocol::Timestamp;
 use waybill_storage::{StoreError, Sweeper, Table};
@@ -18,8 +20,8 @@ use crate::store_error;
 #[derive(Default)]
 pub(crate) struct Background {
     horizon: AtomicU64,
-    deltas: AtomicU64,
-    latest_delta: AtomicU64,
+    foldable: AtomicU64,
+    latest_foldable: AtomicU64,
     failure: OnceLock<StoreError>,
     is_full: AtomicBool,
 }
@@ -34,14 +36,15 @@ impl Background {
         Timestamp(self.horizon.load(Ordering::Relaxed))
     }
 
-    pub(crate) fn note_delta(&self, time: Timestamp) {
-        self.latest_delta.fetch_max(time.0, Ordering::Relaxed);
-        self.deltas.fetch_add(1, Ordering::Relaxed);
+    /// Counts a row that is written for a `Fold` to find: a delta, or a deletion that could not be removed.
+    pub(crate) fn note_foldable(&self, time: Timestamp) {
+        self.latest_foldable.fetch_max(time.0, Ordering::Relaxed);
+        self.foldable.fetch_add(1, Ordering::Relaxed);
     }
 
     /// How many have been written since the store was opened, and the time of the latest.
-    pub(crate) fn deltas(&self) -> (u64, Timestamp) {
-        (self.deltas.load(Ordering::Relaxed), Timestamp(self.latest_delta.load(Ordering::Relaxed)))
+    pub(crate) fn foldable(&self) -> (u64, Timestamp) {
+        (self.foldable.load(Ordering::Relaxed), Timestamp(self.latest_foldable.load(Ordering::Relaxed)))
     }
 
     pub(crate) fn report(&self, error: StoreError) {
@@ -65,7 +68,24 @@ impl Background {
 
 pub(crate) struct Listener(pub Arc<Background>);
 
+/// Compactions yield to requests, but only so far. They take locks that every read needs, and one that is put off while
+/// it holds one holds up the node's thread. Flushes do not yield: a starved flush would stall the writes that starve it.
+const COMPACTION_NICENESS: i32 = 5;
+
+thread_local! {
+    static YIELDS: Cell<bool> = const { Cell::new(false) };
+}
+
 impl EventListener for Listener {
+    /// It is called on the compaction's thread, and Linux keeps a niceness for each thread.
+    fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+        if !YIELDS.replace(true)
+            && let Err(error) = rustix::process::nice(COMPACTION_NICENESS)
+        {
+            tracing::warn!(%error, "cannot lower the priority of compactions");
+        }
+    }
+
     fn on_background_error(&self, _: DBBackgroundErrorReason, status: MutableStatus) {
         if let Err(error) = status.result() {
             let is_final =

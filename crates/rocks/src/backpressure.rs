@@ -2,6 +2,8 @@
 //!
 //! Every read consults each file of level 0. RocksDB's own limits do nothing until there are 64, and then cut the rate to
 //! 8 MiB a second at a stroke. Here it halves with every few files, so it settles at what compaction can carry.
+//!
+//! RocksDB does the same once 64 GiB of compaction is owed, and stops all writes at 256. So each GiB counts as a file.
 
 use std::time::Duration;
 
@@ -23,6 +25,7 @@ pub(crate) fn delay(database: &Database, bytes: usize) -> Result<Duration, Store
     for table in Table::ALL {
         let count = database.rocks.property_value_cf(database.family(table), "rocksdb.num-files-at-level0");
         files = files.max(count.map_err(crate::store_error)?.and_then(|count| count.parse().ok()).unwrap_or(0));
+        files = files.max(database.figure(table, "rocksdb.estimate-pending-compaction-bytes")? >> 30);
     }
     Ok(delay_with(files, bytes))
 }

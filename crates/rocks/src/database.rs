@@ -29,7 +29,7 @@ impl Database {
     pub(crate) fn open(path: &Path, budget: Budget) -> Result<Self, StoreError> {
         manifest::check(path)?;
         let background = Arc::default();
-        let options = options::database(&background).map_err(store_error)?;
+        let options = options::database(&background);
         let rocks = DB::open_cf_descriptors(&options, path, options::families(budget, &background));
         let database = Self { rocks: rocks.map_err(store_error)?, background, turn_to_write: Mutex::default() };
         database.applied(ReadTier::All)?;
@@ -41,7 +41,7 @@ impl Database {
         manifest::check(path)?;
         let (background, budget) =
             (Arc::default(), Budget { block_cache_bytes: 64 << 20, write_buffer_bytes: 4 << 20 });
-        let options = options::database(&background).map_err(store_error)?;
+        let options = options::database(&background);
         let rocks = DB::open_cf_descriptors_read_only(&options, path, options::families(budget, &background), false);
         Ok(Self { rocks: rocks.map_err(store_error)?, background, turn_to_write: Mutex::default() })
     }

@@ -22,6 +22,7 @@ mod options;
 mod pinning;
 mod prefetcher;
 mod reader;
+mod removal;
 mod rows;
 mod scrub;
 mod shared;

@@ -45,12 +45,33 @@ pub(crate) fn holds_at_least(reader: Reader<'_>, scan: Scan<'_>, rows: u32) -> R
         }
         match scan.advance() {
             Err(StoreError::Miss) => return Err(StoreError::Miss),
-            Err(_) if scan.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete) => break,
+            Err(_) if scan.has_skipped_too_many() => break,
             Ok(false) => return Ok(found + scan.tombstones_passed() >= rows.into()),
             more => more?,
         };
     }
     Ok(true)
+}
+
+/// The scan's keys, unless there are more than `steps_max`, or it meets more hidden rows than that in a row. It reads no blob.
+pub(crate) fn few_keys(
+    reader: Reader<'_>,
+    scan: Scan<'_>,
+    steps_max: usize,
+) -> Result<Option<Vec<Vec<u8>>>, StoreError> {
+    let mut options = ReadOptions::default();
+    options.set_allow_unprepared_value(true);
+    options.set_max_skippable_internal_keys(steps_max as u64);
+    let (mut rows, mut keys) = (RocksRows::open_with(reader, scan, options), Vec::new());
+    while keys.len() <= steps_max {
+        match rows.advance() {
+            Ok(true) => keys.push(rows.key().to_vec()),
+            Ok(false) => return Ok(Some(keys)),
+            Err(_) if rows.has_skipped_too_many() => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
 }
 
 impl<'a> RocksRows<'a> {
@@ -90,6 +111,10 @@ impl<'a> RocksRows<'a> {
             moved = reach.read(|| counting_tombstones(&mut tombstones, seek));
         }
         Self { iterator, reverse: scan.reverse, reach, started: false, moved, tombstones }
+    }
+
+    fn has_skipped_too_many(&self) -> bool {
+        self.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
     }
 }
 

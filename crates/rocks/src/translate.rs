@@ -1,29 +1,25 @@
 //! Log entries, as one RocksDB batch.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use rust_rocksdb::{ColumnFamily, WriteBatch};
-use waybill_storage::{Batch, Mutation, Rows, Scan, StoreError, Table, VersionKind, split_version, versions_end};
+use waybill_storage::{Batch, Mutation, StoreError, Table, VersionKind, split_version};
 
 use crate::database::Database;
-use crate::options::document_of;
-use crate::rows::RocksRows;
+use crate::removal::Removals;
 
 /// Adds every mutation to `batch`.
 pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut WriteBatch) -> Result<(), StoreError> {
     let families = Table::ALL.map(|table| database.family(table));
     let documents = families[Table::Documents as usize];
-    // The versions in the batch, which a scan cannot see yet. They are sorted only if some are to be deleted.
-    let (mut versions, mut sorted_versions) = (Vec::new(), BTreeSet::new());
+    let mut removals = Removals::default();
     let mut unsorted = Table::ALL.map(|_| Vec::new());
     for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
         match mutation? {
             Mutation::Put { table, key, value } => {
                 if table == Table::Documents {
-                    versions.push(key);
+                    removals.note_version(key);
                     if let Some((_, time, VersionKind::Delta)) = split_version(key) {
-                        database.background.note_delta(time);
+                        database.background.note_foldable(time);
                     }
                 }
                 unsorted[table as usize].push((key, Some(value)));
@@ -43,16 +39,7 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
             }
             Mutation::DeleteVersions { newest } => {
                 add_in_order(&mut unsorted[Table::Documents as usize], documents, batch);
-                let end = &versions_end(document_of(newest))[..];
-                sorted_versions.extend(versions.drain(..));
-                for key in sorted_versions.range(newest..).take_while(|key| **key < end) {
-                    batch.delete_cf(documents, key);
-                }
-                let scan = Scan { table: Table::Documents, start: newest, end, reverse: false, one_document: true };
-                let mut stored = RocksRows::open_keys(database.reader(), scan);
-                while stored.advance()? {
-                    batch.delete_cf(documents, stored.key());
-                }
+                removals.add(database, newest, batch)?;
             }
         }
     }

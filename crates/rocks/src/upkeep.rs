@@ -31,6 +31,7 @@ pub(crate) struct Upkeep {
 pub(crate) enum Chore {
     Checkpoint(PathBuf, Sender<Result<CheckedFiles, StoreError>>),
     Remove(PathBuf),
+    Flush,
 }
 
 impl Upkeep {
@@ -68,6 +69,12 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
             Ok(Chore::Remove(path)) => {
                 if let Err(error) = directories::remove(&path) {
                     tracing::warn!(%error, "cannot remove {}; the next start will", path.display());
+                }
+            }
+            Ok(Chore::Flush) => {
+                // RocksDB tells `Background` of a flush that fails.
+                if let Err(error) = database.start_flush() {
+                    tracing::debug!(%error, "cannot start a flush; the node will ask again");
                 }
             }
             Err(RecvTimeoutError::Timeout) if review_at <= Instant::now() => {

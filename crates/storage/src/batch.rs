@@ -31,7 +31,8 @@ pub enum Mutation<'a> {
         #[serde(with = "serde_bytes")]
         end: &'a [u8],
     },
-    /// Every version of one document from the row `newest` back, earlier mutations of this entry included.
+    /// Every version of one document from the row `newest` back, earlier mutations of this entry included. `newest` is a
+    /// deletion at or beneath the horizon, so no read can tell if a store leaves them all to a `Sweeper` and a `Fold`.
     ///
     /// Members compact at different times, so the primary cannot list them; and they are too common to cost a range
     /// tombstone each.

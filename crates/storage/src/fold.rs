@@ -1,8 +1,10 @@
-//! Folding the deltas of documents that have fallen idle. They would otherwise stay among the keys for good.
+//! Folding the deltas of documents that have fallen idle. They would otherwise stay among the keys for good, as would
+//! a deletion that a store kept when it was told to remove it.
 //!
 //! Like sweeping, it costs no log entries: each member folds its own rows, at or beneath the horizon.
 //!
-//! Invariant: a fold stores the version that was there already, under the same time. So no read can tell.
+//! Invariant: a fold stores the version that was there already, under the same time, or removes a document that was
+//! deleted by the horizon. So no read can tell.
 
 use waybill_protocol::Timestamp;
 
@@ -12,13 +14,15 @@ use crate::{Chain, Mutation, Rows, Store, StoreError, Table, VersionKind, split_
 /// its bytes, and leaves as much garbage, where merging touches only the keys.
 const DOCUMENT_BYTES_PER_DELTA_BYTE: usize = 8;
 const BYTES_PER_ROW: usize = 256;
+/// A removal takes a scan of its own.
+const ROWS_PER_REMOVAL: usize = 16;
 
-/// One row that stands for a document's deltas.
-pub struct Fold {
-    key: Vec<u8>,
-    value: Vec<u8>,
-    /// Newest first. A `Sweeper` drops any others.
-    replaced: Vec<Vec<u8>>,
+/// What becomes of an idle document's rows.
+pub enum Fold {
+    /// One row stands for the deltas that are `replaced`, which are newest first. A `Sweeper` drops any others.
+    Merge { key: Vec<u8>, value: Vec<u8>, replaced: Vec<Vec<u8>> },
+    /// The latest version is this `deletion`.
+    Removal { deletion: Vec<u8> },
 }
 
 impl Fold {
@@ -40,6 +44,10 @@ impl Fold {
                 }
                 document.clone_into(&mut last_document);
                 idle = (kind == VersionKind::Delta && time <= horizon).then(|| Idle { time, ..Idle::default() });
+                if kind == VersionKind::Deleted && time <= horizon {
+                    folds.push(Self::Removal { deletion: keys.key().to_vec() });
+                    rows += ROWS_PER_REMOVAL;
+                }
             }
             rows += 1;
             let Some(mut found) = idle.take() else { continue };
@@ -54,7 +62,10 @@ impl Fold {
                 }
                 VersionKind::Whole => {
                     let fold = found.fold(document, || value_of(store, keys))?;
-                    folds.extend(fold.inspect(|fold| rows += fold.value.len() / BYTES_PER_ROW));
+                    if let Some(Self::Merge { value, .. }) = &fold {
+                        rows += value.len() / BYTES_PER_ROW;
+                    }
+                    folds.extend(fold);
                 }
                 VersionKind::Deleted => {}
             }
@@ -64,14 +75,20 @@ impl Fold {
 
     /// It may be applied only while the store has this row. Otherwise it could bring back a document that has been removed.
     pub fn required_key(&self) -> &[u8] {
-        &self.replaced[0]
+        match self {
+            Self::Merge { replaced, .. } => &replaced[0],
+            Self::Removal { deletion } => deletion,
+        }
     }
 
     /// They must be applied together.
     pub fn mutations(&self) -> impl Iterator<Item = Mutation<'_>> {
         let table = Table::Documents;
-        let deletions = self.replaced.iter().map(move |key| Mutation::Delete { table, key });
-        [Mutation::Put { table, key: &self.key, value: &self.value }].into_iter().chain(deletions)
+        let (first, replaced) = match self {
+            Self::Merge { key, value, replaced } => (Mutation::Put { table, key, value }, &replaced[..]),
+            Self::Removal { deletion } => (Mutation::DeleteVersions { newest: deletion }, &[][..]),
+        };
+        [first].into_iter().chain(replaced.iter().map(move |key| Mutation::Delete { table, key }))
     }
 }
 
@@ -97,7 +114,7 @@ impl Idle {
             self.keys.truncate(1);
             (VersionKind::Merged, (self.chain.deltas() > 1).then_some(merged))
         };
-        Ok(value.map(|value| Fold { key: version_key(document, self.time, kind), value, replaced: self.keys }))
+        Ok(value.map(|value| Fold::Merge { key: version_key(document, self.time, kind), value, replaced: self.keys }))
     }
 }
 

@@ -77,8 +77,8 @@ impl IndexEntry {
 
 /// Picks out the rows to drop, from any subset of one table's rows given in key order.
 ///
-/// A `Deleted` version is never dropped here, since older versions outside the subset would reappear. The primary
-/// logs its removal.
+/// A `Deleted` version is dropped here only if a later version hides it, since older versions outside the subset would
+/// otherwise reappear. The primary logs its removal.
 #[derive(Debug)]
 pub struct Sweeper {
     table: Table,
@@ -102,7 +102,7 @@ impl Sweeper {
             Table::Documents => {
                 let Some((document, time, kind)) = split_version(key) else { return false };
                 if document == self.covered {
-                    return kind != VersionKind::Deleted;
+                    return true;
                 }
                 match kind {
                     VersionKind::Delta | VersionKind::Merged if document == self.merged => return true,

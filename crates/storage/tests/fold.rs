@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use waybill_protocol::{Timestamp, encode};
 use waybill_storage::{
@@ -57,7 +58,7 @@ fn sweep(store: &mut MemoryStore, horizon: u64, mut is_included: impl FnMut() ->
 fn change(random: &mut SmallRng, old: Option<&Vec<u8>>) -> (VersionKind, Vec<u8>, Option<Vec<u8>>) {
     let bytes = Vec::from_iter((0..random.random_range(100..2000)).map(|_| random.random::<u8>()));
     match (old, random.random_range(0..20)) {
-        (Some(_), 0) => (VersionKind::Deleted, Vec::new(), None),
+        (Some(_), 0 | 2) => (VersionKind::Deleted, Vec::new(), None),
         (None, _) | (_, 1) => (VersionKind::Whole, bytes.clone(), Some(bytes)),
         (Some(old), _) => {
             let cut = random.random_range(0..=old.len());
@@ -91,6 +92,14 @@ fn no_read_from_the_horizon_on_can_tell_and_an_idle_document_keeps_one_delta_at_
             match random.random_range(0..20) {
                 0 => fold(&mut store, horizon),
                 1 => sweep(&mut store, horizon, || random.random()),
+                // A store may carry out a removal, or leave it and store the deletion again.
+                2 | 3 => {
+                    let deletions = versions.iter().filter(|&(&(_, time), body)| time <= horizon && body.is_none());
+                    let Some((&(document, time), _)) = deletions.choose(&mut random) else { continue };
+                    let key = &version_key(&[document], Timestamp(time), VersionKind::Deleted);
+                    let kept = Mutation::Put { table: Table::Documents, key, value: &[] };
+                    write(&mut store, [if random.random() { Mutation::DeleteVersions { newest: key } } else { kept }]);
+                }
                 _ => continue,
             }
             // As a primary sees it, if its overlay still has the latest rows.
@@ -111,6 +120,7 @@ fn no_read_from_the_horizon_on_can_tell_and_an_idle_document_keeps_one_delta_at_
                 keys(&store).iter().filter(|key| key[0] == document).map(|key| split_version(key).unwrap().2),
             );
             assert!(kinds.iter().filter(|kind| matches!(kind, VersionKind::Delta | VersionKind::Merged)).count() <= 1);
+            assert!(!kinds.contains(&VersionKind::Deleted), "seed {seed} left a deletion");
             assert!(read(&store, document, 400) == at(&versions, document, 400));
             merged += usize::from(kinds.contains(&VersionKind::Merged));
         }

@@ -1,6 +1,7 @@
 //! Passes over the documents' keys, which apply every `Fold` that they find.
 //!
-//! A pass is due once enough deltas have been written to pay for it, and the horizon has gone past them.
+//! A pass is due once enough deltas have been written to pay for it, and the horizon has gone past them. A deletion that
+//! could not be removed counts as a delta.
 
 #[cfg(test)]
 mod tests;
@@ -56,7 +57,7 @@ impl Folding {
     }
 
     fn try_step(&mut self, database: &Database) -> Result<Duration, StoreError> {
-        let (began, (deltas, latest)) = (Instant::now(), database.background.deltas());
+        let (began, (deltas, latest)) = (Instant::now(), database.background.foldable());
         self.pass = match &self.pass {
             Pass::NotDue if self.is_due(database, deltas - self.deltas_counted)? => {
                 (self.deltas_counted, self.first_pass_at) = (deltas, None);

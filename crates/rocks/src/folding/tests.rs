@@ -14,6 +14,7 @@ use waybill_storage::{
 };
 
 use super::*;
+use crate::removal::STEPS_MAX;
 
 const TABLE: Table = Table::Documents;
 const DOCUMENTS: u8 = 10;
@@ -114,7 +115,8 @@ fn every_version_from_the_horizon_on_outlasts_folds_compactions_and_crashes() {
                 0..10 => folds = find(&database, b"").unwrap().0,
                 10..30 => {
                     apply(&database, &folds).unwrap();
-                    folds.drain(..).for_each(|fold| folded[usize::from(fold.mutations().count() > 2)] += 1);
+                    let merges = folds.drain(..).filter(|fold| matches!(fold, Fold::Merge { .. }));
+                    merges.for_each(|fold| folded[usize::from(fold.mutations().count() > 2)] += 1);
                 }
                 30..42 => {
                     database.flush(true).unwrap();
@@ -139,6 +141,58 @@ fn every_version_from_the_horizon_on_outlasts_folds_compactions_and_crashes() {
         }
     }
     assert!(folded.iter().all(|&count| count > 25), "merged, and stored whole: {folded:?}");
+}
+
+/// Each life has a few versions or very many, so that some removals are carried out and some are left.
+#[test]
+fn a_reused_key_never_shows_an_earlier_life_and_leaves_no_row_in_the_end() {
+    let (mut random, directory) = (SmallRng::seed_from_u64(0), tempfile::tempdir().unwrap());
+    let (mut database, mut log) = (open(directory.path()), Vec::new());
+    let (mut now, mut due, mut removals) = (0_u64, Vec::<Vec<u8>>::new(), [0; 2]);
+    for _ in 0..300 {
+        let (document, horizon) = (random.random_range(0..DOCUMENTS), now);
+        let versions = if random.random_ratio(1, 8) { 2 * STEPS_MAX as u64 } else { random.random_range(1..9) };
+        now += versions + 1;
+        let kind_at = |time| if time < now { VersionKind::Whole } else { VersionKind::Deleted };
+        let keys = Vec::from_iter((horizon + 1..=now).map(|it| version_key(&[document], Timestamp(it), kind_at(it))));
+        let (horizon_row, entries) = (horizon.to_be_bytes(), (log.len() + 1).to_be_bytes());
+        let removed = Vec::from_iter(due.drain(..random.random_range(0..=due.len())));
+        let mutations = keys.iter().map(|key| Mutation::Put { table: TABLE, key, value: key }).chain([
+            Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &horizon_row },
+            Mutation::Put { table: Table::Records, key: ENTRIES_KEY, value: &entries },
+        ]);
+        log.push(entry(mutations.chain(removed.iter().map(|newest| Mutation::DeleteVersions { newest }))));
+        write(&database, &log[log.len() - 1..]);
+        due.extend(keys.last().cloned());
+        removed.iter().for_each(|key| removals[usize::from(database.reader().get(TABLE, key).unwrap().is_some())] += 1);
+
+        match random.random_range(0..20) {
+            0 | 1 => apply(&database, &find(&database, b"").unwrap().0).unwrap(),
+            2..6 => {
+                database.flush(true).unwrap();
+                database.rocks.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+                database.sweep_by_flushed_horizon().unwrap();
+            }
+            6 => {
+                drop(database);
+                database = open(directory.path());
+                let kept = database.reader().get(Table::Records, ENTRIES_KEY).unwrap();
+                write(&database, &log[kept.map_or(0, |row| usize::from_be_bytes(row.try_into().unwrap()))..]);
+            }
+            _ => {}
+        }
+        for (any, time) in (0..DOCUMENTS).flat_map(|any| [(any, horizon), (any, now)]) {
+            assert_eq!(read(&database, any, time), None, "at {time}");
+        }
+        assert_eq!(read(&database, document, horizon + 1).as_ref(), keys.first());
+    }
+    assert!(removals.iter().all(|&count| count > 25), "carried out, and left: {removals:?}");
+
+    database.background.raise_horizon(&now.to_be_bytes());
+    database.flush(true).unwrap();
+    database.rocks.compact_range_cf(database.family(TABLE), None::<&[u8]>, None::<&[u8]>);
+    apply(&database, &find(&database, b"").unwrap().0).unwrap();
+    assert!(!keys_from(&database, b"").advance().unwrap());
 }
 
 #[test]

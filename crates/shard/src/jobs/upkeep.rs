@@ -1,12 +1,13 @@
 //! What a primary does unasked: it clears up after lost routers, and lets go of history.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use waybill_protocol::Timestamp;
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table, VersionKind, version_key};
 
 use crate::base::halt::damaged;
-use crate::base::keys;
+use crate::base::keys::{self, DocumentKey};
 use crate::data::Data;
 use crate::env::Env;
 use crate::jobs::Jobs;
@@ -53,7 +54,7 @@ impl Jobs {
         if ledger.retire_idle_sessions(env, log, store)? {
             self.hurry_upkeep(env);
         }
-        self.remove_deleted(env, log, store)
+        self.remove_deleted(env, log, data, store)
     }
 
     fn hurry_upkeep(&mut self, env: &Env) {
@@ -61,7 +62,7 @@ impl Jobs {
     }
 
     /// Removes the last traces of documents deleted at or before the horizon.
-    fn remove_deleted(&mut self, env: &Env, log: &mut Log, store: &dyn Store) -> Result<(), StoreError> {
+    fn remove_deleted(&mut self, env: &Env, log: &mut Log, data: &Data, store: &dyn Store) -> Result<(), StoreError> {
         let until = Timestamp(log.horizon().0.saturating_add(1));
         if log.marks().deletions_from >= until || log.horizon() == Timestamp::ZERO {
             return Ok(());
@@ -74,12 +75,17 @@ impl Jobs {
         }
         let more = rows.advance()?;
         drop(rows);
-        let mut marks = *log.marks();
+        // A document's latest removal takes in its earlier ones.
+        let (mut marks, mut latest) = (*log.marks(), BTreeMap::new());
         for key in due {
             let (time, document) = keys::split_deletion(&key).ok_or_else(|| damaged("a deletion's key"))?;
-            log.append(Mutation::DeleteVersions { newest: &version_key(document, time, VersionKind::Deleted) });
+            latest.insert(DocumentKey::from_row(document).ok_or_else(|| damaged("a deletion's key"))?, time);
             marks.deletions_from = time;
             log.delete_record(key);
+        }
+        // A store would step over all the rows of a dropped collection to find that one document has none left.
+        for (key, time) in latest.into_iter().filter(|(key, _)| data.collections().has_documents(key.collection())) {
+            log.append(Mutation::DeleteVersions { newest: &version_key(key.bytes(), time, VersionKind::Deleted) });
         }
         // Not by the deletions' own times, which all but stand still once some clock has jumped ahead.
         let behind_since = *self.deletions_behind_since.get_or_insert(env.now().instant);

@@ -7,7 +7,7 @@ use waybill_document::Code;
 use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
-use waybill_storage::{Scan, Store, Table};
+use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
 use crate::primary::*;
 
@@ -117,4 +117,34 @@ fn a_successor_writes_nothing_beneath_a_snapshot_that_found_no_such_collection()
     primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
     let read = primary.read_request(query(rawdoc! {}), ReadTime::At(floor), None);
     assert!(primary.read(read).0.is_empty());
+}
+
+#[test]
+fn a_reused_id_is_removed_once_for_many_deletions_and_not_at_all_once_its_collection_has_gone() {
+    for is_dropped in [false, true] {
+        let mut primary = Primary::new(ShardConfig { history: Duration::from_secs(2), ..Default::default() });
+        for _ in 0..50 {
+            primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+            primary.write(delete(rawdoc! { "_id": 1 }));
+        }
+        if is_dropped {
+            drop_collection(&mut primary);
+        }
+        let mut removals = 0;
+        for _ in 0..8 {
+            let step = Duration::from_secs(3);
+            primary.now = Now { instant: primary.now.instant + step, wall: primary.now.wall.after(step) };
+            primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+            while let Some((number, entry)) = primary.shard.take_entry(primary.now) {
+                removals +=
+                    Batch::mutations(&entry).filter(|it| matches!(it, Ok(Mutation::DeleteVersions { .. }))).count();
+                primary.store.apply_entry(&entry).unwrap();
+                primary.shard.handle_committed(number);
+                primary.shard.handle_applied(number);
+            }
+        }
+        let all = Scan { table: Table::Documents, start: &[], end: &[0xFF], reverse: false, one_document: false };
+        assert!(!primary.store.scan(all).advance().unwrap());
+        assert_eq!(removals, usize::from(!is_dropped));
+    }
 }

@@ -333,15 +333,19 @@ impl Files {
 }
 
 /// Members compact and fold at different times, so their rows are compared without the garbage, and with each
-/// document whole at the horizon.
+/// document whole at the horizon, or absent if it was deleted by then.
 pub(crate) fn rows_after_compaction(rows: &MemoryStore) -> Vec<(Table, Bytes, Bytes)> {
     let mut compacted = rows.clone();
     make_whole_at_horizon(&mut compacted);
     compacted.compact();
-    let mut all = Vec::new();
+    let (horizon, mut all) = (horizon(rows), Vec::new());
     for table in Table::ALL {
         visit(&compacted, table, |key, value| {
-            all.push((table, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)))
+            let is_expired_deletion = table == Table::Documents
+                && matches!(split_version(key), Some((_, time, VersionKind::Deleted)) if time <= horizon);
+            if !is_expired_deletion {
+                all.push((table, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            }
         });
     }
     all
