@@ -10,7 +10,7 @@
 | Partitioned indexes and filters, inside the block cache | Memory must not grow with the data, [however long its keys](../bugs/limits/bug-long_index_keys_stay_in_every_members_memory.md). |
 | `Sweeper` as the compaction filter | Old versions cost no log entries and no extra pass. |
 | LZ4 throughout | It costs about 1% of the CPU, and saves 8% even of random text. |
-| Compactions at low CPU priority, flushes at normal | A starved flush would stall the writes that starve it. |
+| Compactions at a niceness of 5, flushes at normal priority | A starved flush would stall the writes that starve it, and [a starved compaction holds locks](slow-stores.md). |
 | Blob files for large versions | A third of the bytes compacted; see [blob-files.md](blob-files.md). |
 
 Three quarters of `cache_mib` go to the primary's cache of latest documents, and one to the block cache. Write buffers

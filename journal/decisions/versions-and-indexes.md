@@ -20,7 +20,7 @@ and suffix miss the usual case: a status near the start and an array at the end,
 
 **Clean-up** is a compaction filter: beneath a whole version at or below the horizon, everything goes. It costs no log
 entries. A filter sees only some of a key's files, so it cannot drop a deletion marker without older versions
-reappearing; the primary logs those removals from a queue. The first plan was to log a delete for each version. That
+reappearing; the primary logs those removals from a queue, and a store [leaves a long past to the filter](long-pasts.md). The first plan was to log a delete for each version. That
 is wrong, since members compact at different times and the primary's list would be short for a backup.
 
 **Index entries** with versions would need a marker for every key that a document loses, and scans change an indexed

@@ -15,6 +15,7 @@ use rust_rocksdb::event_listener::{
 use waybill_protocol::Timestamp;
 use waybill_storage::{StoreError, Sweeper, Table};
 
+use crate::clearing::LongPasts;
 use crate::store_error;
 
 #[derive(Default)]
@@ -24,6 +25,7 @@ pub(crate) struct Background {
     latest_foldable: AtomicU64,
     failure: OnceLock<StoreError>,
     is_full: AtomicBool,
+    pub long_pasts: LongPasts,
 }
 
 impl Background {
@@ -36,7 +38,7 @@ impl Background {
         Timestamp(self.horizon.load(Ordering::Relaxed))
     }
 
-    /// Counts a row that is written for a `Fold` to find: a delta, or a deletion that could not be removed.
+    /// Counts a row that a `Fold` should find: a delta, or a deletion that has been left.
     pub(crate) fn note_foldable(&self, time: Timestamp) {
         self.latest_foldable.fetch_max(time.0, Ordering::Relaxed);
         self.foldable.fetch_add(1, Ordering::Relaxed);

@@ -9,6 +9,7 @@ mod backpressure;
 mod blob_garbage;
 mod by_key;
 mod checksums;
+mod clearing;
 mod database;
 mod directories;
 mod dropped_ranges;

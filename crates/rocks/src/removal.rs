@@ -1,8 +1,8 @@
 //! Removing the versions of deleted documents, at a cost that does not grow with a document's past.
 //!
 //! A removal leaves a tombstone for each row, which the next removal of that document and every read of it must step
-//! over. So a long past is not removed. Its deletion stays and hides it, compactions sweep it away, and a `Fold` then
-//! removes the deletion.
+//! over. So a long past is not removed here. Its deletion stays and hides it, `clearing` or a compaction takes it away,
+//! and a `Fold` then removes the deletion.
 //!
 //! Invariant: a deletion's row is removed only in a batch that removes every row beneath it.
 
@@ -46,10 +46,8 @@ impl<'a> Removals<'a> {
         let stored = few_keys(database.reader(), scan, STEPS_MAX)?;
         if let Some(stored) = stored.filter(|stored| stored.len() + unwritten.len() <= STEPS_MAX) {
             stored.iter().map(Vec::as_slice).chain(unwritten).for_each(|key| batch.delete_cf(documents, key));
-        } else if let Some((_, time, VersionKind::Deleted)) = split_version(newest) {
-            // The past may lie in files that nothing else would compact. This copy of the deletion sinks into them.
-            batch.put_cf(documents, newest, []);
-            self.sorted.insert(newest);
+        } else if let Some((document, time, VersionKind::Deleted)) = split_version(newest) {
+            database.background.long_pasts.note(document, time);
             database.background.note_foldable(time);
         }
         Ok(())

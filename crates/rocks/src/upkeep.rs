@@ -1,5 +1,5 @@
 //! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, after each start and then
-//! daily, folds deltas, and watches the flushed horizon, the size of the indexes, and the garbage in blob files.
+//! daily, folds deltas, clears long pasts, and watches the flushed horizon, the size of the indexes, and the garbage in blob files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use waybill_storage::StoreError;
 
 use crate::blob_garbage::BlobGarbage;
 use crate::checksums::CheckedFiles;
+use crate::clearing::Clearing;
 use crate::database::Database;
 use crate::folding::Folding;
 use crate::pinning::Pinning;
@@ -21,6 +22,14 @@ use crate::{directories, io_error, store_error};
 const SCRUB_SLICE_PAUSE: Duration = Duration::from_millis(20);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 const REVIEW_GARBAGE_EVERY: Duration = Duration::from_secs(2);
+/// Folding takes a quarter of one processor at most, and so does clearing.
+const REST_PER_WORK: u32 = 3;
+const REST_MAX: Duration = Duration::from_secs(2);
+
+/// How long a task waits after a step that took so long, or that found nothing to do.
+pub(crate) fn rest_after(work: Option<Duration>) -> Duration {
+    work.map_or(REST_MAX, |work| (REST_PER_WORK * work).min(REST_MAX))
+}
 
 /// Dropping it waits for the thread, which then no longer holds the database open.
 pub(crate) struct Upkeep {
@@ -59,8 +68,10 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
     let mut scrub_at = Instant::now();
     let (mut garbage, mut review_at) = (BlobGarbage::default(), Instant::now());
     let (mut folding, mut fold_at) = (Folding::new(), review_at);
+    let (mut clearing, mut clear_at) = (Clearing::default(), review_at);
     loop {
-        match inbox.recv_timeout(scrub_at.min(review_at).min(fold_at).saturating_duration_since(Instant::now())) {
+        let due = scrub_at.min(review_at).min(fold_at).min(clear_at);
+        match inbox.recv_timeout(due.saturating_duration_since(Instant::now())) {
             Ok(Chore::Checkpoint(path, reply)) => {
                 let made = Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(&path));
                 // The node may have lost interest.
@@ -92,6 +103,10 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
             Err(RecvTimeoutError::Timeout) if fold_at <= Instant::now() => {
                 let rest = folding.step(database);
                 fold_at = Instant::now() + rest;
+            }
+            Err(RecvTimeoutError::Timeout) if clear_at <= Instant::now() => {
+                let rest = clearing.step(database);
+                clear_at = Instant::now() + rest;
             }
             Err(RecvTimeoutError::Timeout) if Instant::now() < scrub_at => {}
             Err(RecvTimeoutError::Timeout) => match scrub.read_slice(database) {

@@ -32,7 +32,7 @@ pub enum Mutation<'a> {
         end: &'a [u8],
     },
     /// Every version of one document from the row `newest` back, earlier mutations of this entry included. `newest` is a
-    /// deletion at or beneath the horizon, so no read can tell if a store leaves them all to a `Sweeper` and a `Fold`.
+    /// deletion at or beneath the horizon, so no read can tell if a store keeps it for a while, with any of the others.
     ///
     /// Members compact at different times, so the primary cannot list them; and they are too common to cost a range
     /// tombstone each.

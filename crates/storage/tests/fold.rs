@@ -92,13 +92,15 @@ fn no_read_from_the_horizon_on_can_tell_and_an_idle_document_keeps_one_delta_at_
             match random.random_range(0..20) {
                 0 => fold(&mut store, horizon),
                 1 => sweep(&mut store, horizon, || random.random()),
-                // A store may carry out a removal, or leave it and store the deletion again.
+                // A store may carry out a removal, or keep the deletion and clear some of the rows beneath it.
                 2 | 3 => {
                     let deletions = versions.iter().filter(|&(&(_, time), body)| time <= horizon && body.is_none());
                     let Some((&(document, time), _)) = deletions.choose(&mut random) else { continue };
                     let key = &version_key(&[document], Timestamp(time), VersionKind::Deleted);
-                    let kept = Mutation::Put { table: Table::Documents, key, value: &[] };
-                    write(&mut store, [if random.random() { Mutation::DeleteVersions { newest: key } } else { kept }]);
+                    let mut cleared = keys(&store);
+                    cleared.retain(|row| row[0] == document && row > key && random.random());
+                    write(&mut store, cleared.iter().map(|key| Mutation::Delete { table: Table::Documents, key }));
+                    write(&mut store, random.random::<bool>().then_some(Mutation::DeleteVersions { newest: key }));
                 }
                 _ => continue,
             }

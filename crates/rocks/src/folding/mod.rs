@@ -1,7 +1,7 @@
 //! Passes over the documents' keys, which apply every `Fold` that they find.
 //!
 //! A pass is due once enough deltas have been written to pay for it, and the horizon has gone past them. A deletion that
-//! could not be removed counts as a delta.
+//! `removal` has left counts as a delta.
 
 #[cfg(test)]
 mod tests;
@@ -16,6 +16,7 @@ use crate::backpressure;
 use crate::database::Database;
 use crate::rows::RocksRows;
 use crate::translate::translate;
+use crate::upkeep::rest_after;
 
 /// So each delta that is written costs about this many steps of a scan.
 const ROWS_PER_NEW_DELTA: u64 = 4;
@@ -24,9 +25,6 @@ const NEW_DELTAS_MIN: u64 = 10_000;
 const FIRST_PASS_AFTER: Duration = Duration::from_secs(15 * 60);
 /// Entries wait while a slice's folds are written.
 const SLICE_ROWS: usize = 2048;
-/// A pass takes a quarter of one processor at most.
-const REST_PER_WORK: u32 = 3;
-const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// Beyond the room to compact the keys. What is left of a filling disk is for decisions.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 
@@ -52,7 +50,7 @@ impl Folding {
     pub(crate) fn step(&mut self, database: &Database) -> Duration {
         self.try_step(database).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot fold deltas; trying again");
-            REVIEW_EVERY
+            rest_after(None)
         })
     }
 
@@ -75,9 +73,9 @@ impl Folding {
                 }
                 rest.map_or(Pass::NotDue, |start| Pass::At { start, folded })
             }
-            _ => return Ok(REVIEW_EVERY),
+            _ => return Ok(rest_after(None)),
         };
-        Ok((REST_PER_WORK * began.elapsed()).min(REVIEW_EVERY))
+        Ok(rest_after(Some(began.elapsed())))
     }
 
     fn is_due(&self, database: &Database, new_deltas: u64) -> Result<bool, StoreError> {

@@ -14,6 +14,7 @@ use waybill_storage::{
 };
 
 use super::*;
+use crate::clearing::Clearing;
 use crate::removal::STEPS_MAX;
 
 const TABLE: Table = Table::Documents;
@@ -147,7 +148,7 @@ fn every_version_from_the_horizon_on_outlasts_folds_compactions_and_crashes() {
 #[test]
 fn a_reused_key_never_shows_an_earlier_life_and_leaves_no_row_in_the_end() {
     let (mut random, directory) = (SmallRng::seed_from_u64(0), tempfile::tempdir().unwrap());
-    let (mut database, mut log) = (open(directory.path()), Vec::new());
+    let (mut database, mut log, mut clearing) = (open(directory.path()), Vec::new(), Clearing::default());
     let (mut now, mut due, mut removals) = (0_u64, Vec::<Vec<u8>>::new(), [0; 2]);
     for _ in 0..300 {
         let (document, horizon) = (random.random_range(0..DOCUMENTS), now);
@@ -173,9 +174,10 @@ fn a_reused_key_never_shows_an_earlier_life_and_leaves_no_row_in_the_end() {
                 database.rocks.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
                 database.sweep_by_flushed_horizon().unwrap();
             }
+            7..15 => drop(clearing.try_step(&database).unwrap()),
             6 => {
                 drop(database);
-                database = open(directory.path());
+                (database, clearing) = (open(directory.path()), Clearing::default());
                 let kept = database.reader().get(Table::Records, ENTRIES_KEY).unwrap();
                 write(&database, &log[kept.map_or(0, |row| usize::from_be_bytes(row.try_into().unwrap()))..]);
             }
@@ -188,10 +190,25 @@ fn a_reused_key_never_shows_an_earlier_life_and_leaves_no_row_in_the_end() {
     }
     assert!(removals.iter().all(|&count| count > 25), "carried out, and left: {removals:?}");
 
+    write(&database, &[entry([Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &now.to_be_bytes() }])]);
     database.background.raise_horizon(&now.to_be_bytes());
-    database.flush(true).unwrap();
-    database.rocks.compact_range_cf(database.family(TABLE), None::<&[u8]>, None::<&[u8]>);
-    apply(&database, &find(&database, b"").unwrap().0).unwrap();
+    let fold_all = || {
+        let mut next = Some(Vec::new());
+        while let Some((folds, rest)) = next.map(|start| find(&database, &start).unwrap()) {
+            apply(&database, &folds).unwrap();
+            next = rest;
+        }
+    };
+    fold_all();
+    while clearing.try_step(&database).unwrap() {}
+    let mut rows = keys_from(&database, b"");
+    while rows.advance().unwrap() {
+        assert!(matches!(split_version(rows.key()), Some((.., VersionKind::Deleted))), "a past is left");
+    }
+    let mut options = rust_rocksdb::CompactOptions::default();
+    options.set_bottommost_level_compaction(rust_rocksdb::BottommostLevelCompaction::Force);
+    database.rocks.compact_range_cf_opt(database.family(TABLE), None::<&[u8]>, None::<&[u8]>, &options);
+    fold_all();
     assert!(!keys_from(&database, b"").advance().unwrap());
 }
 
