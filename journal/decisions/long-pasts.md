@@ -29,4 +29,17 @@ And one removal of a counter with a million versions is a batch of a million row
 [benchmarks/reused_keys.py](../../benchmarks/reused_keys.py) has thirteen workloads: locks, a counter, a queue, index values that come and go, many `_id`s through one unique value, expiry, a capped collection and global indexes.
 It times a query, both scans, a write and a transaction in each, after 10,000 and 100,000 rounds: at once, after history has expired, and on a new primary.
 
-RESULTS
+This is one run of a development build on a crowded machine, with its files in memory and before the clearing was built. Cells are ms, after 10,000 rounds and after 100,000.
+
+| | At once | History expired | New primary |
+|---|---|---|---|
+| Lock: an insert and a delete, median | 2.6, 3.0 | 3.5, 3.4 | 2.7, 2.8 |
+| Lock: a scan, median | 0.7, 0.7 | 0.8, 0.6 | 0.7, 0.6 |
+| Counter: a write, median | 1.5, 1.6 | 1.4, 1.4 | 1.6, 1.7 |
+| Queue: three writes, median | 4.8, 5.0 | 4.9, 4.2 | 4.8, 5.3 |
+| Queue: the first query | 1.5, 0.7 | 0.9, 0.6 | 6.4, 58 |
+| Queue: the first scan | 19, 152 | 1.0, 0.9 | 1.0, 0.9 |
+| Capped: the first scan backwards by `_id` | 166, 1,839 | 0.8, 0.9 | under 8 |
+
+No median grew with the past, in any workload. **What still grows is the first walk of a run of dead keys on each primary**, which [then leaps over it](queues.md). That takes 0.5 to 1.5 µs for each dead key, and 18 µs for a document backwards.
+By reading, a transaction whose snapshot is older than a run must walk it each time, and the check of a unique key does so without a break.
