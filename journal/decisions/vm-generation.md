@@ -29,4 +29,4 @@ would draw the same incarnation and nonces, and an old answer could pass for a f
 **Tests.** `group/restored.rs` wakes a running snapshot beside a laggard, and loses writes unless it is told. `a_mark_is_believed_only_in_its_machines_generation` covers the file.
 `test_a_machine_restored_with_its_memory_waits_for_the_member_that_has_the_writes` is the script's story. **All use a stand-in. No real device or restore was tried**, and the cost was not measured.
 
-**What is left.** Machines without the device. Routers do not read it.
+**What is left.** Machines without the device, which [their peers now watch](lost-uptime.md). Routers do not read it.

@@ -18,6 +18,8 @@ pub struct VersionGate(u32);
 impl VersionGate {
     /// A donor keeps a range while a member of its recipient lacks it.
     pub const KEPT_RANGES: Self = Self(31);
+    /// Members tell each other their uptimes for as long as a link lasts. Nothing is stored, so it goes by the peer's build.
+    pub const UPTIMES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

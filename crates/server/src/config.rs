@@ -24,6 +24,11 @@ pub fn mark_file(mark_dir: &Path, cluster: &str, group: GroupId, member: MemberI
     mark_dir.join(format!("waybill.{cluster}.{}.{member}.mark", GroupName(group)))
 }
 
+/// Where a member keeps what it has seen of its peers' uptimes. It ends like a mark, so that any release's launcher clears it away.
+pub fn sightings_file(mark_file: &Path) -> PathBuf {
+    mark_file.with_extension("peers.mark")
+}
+
 /// Whether `mark_file` could give this name, for any cluster and member.
 pub(crate) fn is_mark_name(name: &str) -> bool {
     matches!(Vec::from_iter(name.split('.'))[..], ["waybill", _, _, _, "mark"])

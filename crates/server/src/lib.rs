@@ -20,7 +20,7 @@ mod secrets;
 mod settings;
 mod starter;
 
-pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
+pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file, sightings_file};
 pub use http::{CLUSTER_HEADER, CONSENT_HEADER};
 pub use interrupts::avoid_disk_interrupts;
 pub use net::tls::client_config;

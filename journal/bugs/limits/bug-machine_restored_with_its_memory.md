@@ -1,13 +1,14 @@
-# A machine restored with its memory loses writes (open where there is no VM generation ID)
+# A machine restored with its memory loses writes
 
-*2027-01-05 · limits · open*
+*2027-01-05 · limits · partly fixed*
 
 **How it shows.** A member's disk and memory are put back to a snapshot, while the primary is down and the third member lags. The two
 elect each other, and 50 of 50 acknowledged writes are gone. The script is the test, and is expected to fail.
 
 **The cause.** The [mark](../storage/bug-old_disk_restored_with_its_mark.md) is as old as the disk, and the kernel's record of it is too.
 
-Hardware that can tell is [now used](../../decisions/vm-generation.md), where there is any. The rest of this page is about machines without it.
+Hardware that can tell is [now used](../../decisions/vm-generation.md), where there is any. Elsewhere, [peers now notice the uptime that the machine has lost](../../decisions/lost-uptime.md), which the argument below overlooked.
+The rest of this page is about a restore that leaves neither trace.
 
 **No fix exists.** Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.
 

@@ -1,7 +1,10 @@
 //! The first frame each way on a link. It keeps a wrong address from joining two clusters, or two groups, together.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, NEWEST_FORMAT, decode};
+
+use super::lost_time::Uptimes;
 
 /// What a process calls itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +70,11 @@ impl std::fmt::Display for Formats {
 
 /// The reply: a welcome, or the reason for hanging up.
 pub(crate) type Answer = Result<Formats, String>;
+
+/// Between members, these follow the greeting and its answer, in the same frame. A build of format 31 neither sends nor reads them.
+pub(super) fn uptimes_after<T: DeserializeOwned>(payload: &[u8]) -> Option<Uptimes> {
+    decode::<(T, Option<Uptimes>)>(payload).ok()?.1
+}
 
 impl Greeting {
     /// Who the caller is, or the reason for hanging up.
