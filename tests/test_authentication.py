@@ -684,3 +684,19 @@ def test_a_permit_is_only_for_one_who_could_get_it(user, db):
     own.command("find", "pallets", permit=own.command("getPermit")["permit"])
     with fails(UNAUTHORIZED):
         own.command("insert", "pallets", documents=[{}], permit={"db": "another", "number": 0})
+
+
+def test_logins_are_turned_off_only_on_purpose(monkeypatch):
+    monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", ADMIN_PASSWORD)
+    with Cluster.running(groups=1, settings={"auth": "true"}) as own:
+
+        def stranger_gets():
+            with raw.Connection(own.ports[0]) as connection:
+                return connection.command("freight", {"find": "invoices"}).get("code")
+
+        own.down()
+        own.run("up", "--detach", "--set=auth=false")
+        assert stranger_gets() is None
+        own.run("restart", "router-0", "--set=insecure_without_logins=false", "--set=drain_s=1")
+        assert stranger_gets() == UNAUTHORIZED
+        assert own.process("router-0")["state"] == "lacks auth"

@@ -16,6 +16,7 @@
 | A preferred zone | Half a busy document's p99 | That zone's loss makes every group elect | [Preferring a zone](preferring-a-zone.md) |
 | `allowTwins` | Restores into fewer groups | Applications expect a duplicate to fail | [Twins](twins.md) |
 | `migrate --counts-only` | A shorter cut-over | It would miss a change that the stream never named | [Migrating](migrating-by-id.md) |
+| `insecure_without_logins` | Giving logins up | One forgotten flag would open all the data | [Required logins](required-logins.md) |
 | `insecure_listen_anywhere` | A trial across machines, with no certificates | Whoever reaches a port can read, write and vote. A warning alone would be missed, so the process refuses to start | Here |
 | `test_commands` | Stopping a command between two steps, in the binary that is released | Fail points stall and fail other clients' commands | Here |
 | `test_expiry_speedup` | Hours of clearing up in minutes | A late retry would find its receipt gone. It does nothing without `test_commands` | Here |

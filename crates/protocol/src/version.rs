@@ -20,6 +20,10 @@ impl VersionGate {
     pub const KEPT_RANGES: Self = Self(31);
     /// Members tell each other their uptimes for as long as a link lasts. Nothing is stored, so it goes by the peer's build.
     pub const UPTIMES: Self = Self(32);
+    /// Data nodes keep the catalog's latest membership, and give it to routers.
+    pub const CATALOG_VINTAGES: Self = Self(32);
+    /// The catalog records that the cluster has logins.
+    pub const REQUIRED_LOGINS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -64,6 +64,8 @@ pub struct Config {
 pub struct AccessConfig {
     /// Every command is denied unless a role of its connection's user allows it.
     pub is_enforced: bool,
+    /// It is not enforced here, and no operator has waived that. So every command is refused if the cluster has had logins.
+    pub heeds_required_logins: bool,
     /// Unpredictable bytes, from which salts, nonces and keys are drawn. The router's seed will not do: clients see
     /// what is drawn from that.
     pub entropy: [u8; 32],

@@ -112,7 +112,18 @@ impl Worker {
                 {
                     self.note_vintage(from.group, founding, vintage);
                 }
-                self.handle_membership(from.group, membership)
+                self.handle_membership(from.group, membership);
+                if from.group == GroupId::CATALOG {
+                    self.spread_catalog_vintage();
+                }
+            }
+            // It names its catalog, so even a stranger's does no harm.
+            NodeMessage::CatalogVintage(kept) => {
+                if via.is_none() {
+                    self.driver().links().note_catalog_vintage(from, kept);
+                }
+                self.note_vintage(GroupId::CATALOG, kept.group_incarnation, kept.vintage);
+                self.require_vintage(GroupId::CATALOG, self.vintage_of(GroupId::CATALOG));
             }
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::CatalogServes => self.handle_catalog_serves(),
@@ -145,6 +156,7 @@ impl Worker {
             if driver.begin_housekeeping() {
                 self.keep_house();
             }
+            self.keep_logins_current();
             self.keep_accounts_current();
             self.dial_new_groups();
             driver.ping(self.pins().oldest(), self.reads_users());

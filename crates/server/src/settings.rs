@@ -63,6 +63,9 @@ pub struct Settings {
     /// Lets a cluster span machines with no certificates or users. It is off because whoever reaches a port could then
     /// read, write and vote. Turn it on only for throwaway data on a closed network. See `journal/decisions/off-by-default.md`.
     pub insecure_listen_anywhere: bool,
+    /// Lets a router without `auth` serve in a cluster that has had logins. It is off because one forgotten flag would then open
+    /// all the data to anyone. Turn it on only to give logins up. See `journal/decisions/required-logins.md`.
+    pub insecure_without_logins: bool,
     /// Gives the links between processes mutual TLS. It is unset because someone must make and hand out the
     /// certificates. Set it along with `auth` or `tls`, as `cluster up` does. See `journal/decisions/tls.md`.
     pub secrets_dir: Option<PathBuf>,
@@ -129,6 +132,7 @@ impl Default for Settings {
             auth: false,
             tls: false,
             insecure_listen_anywhere: false,
+            insecure_without_logins: false,
             secrets_dir: None,
             vmclock_device: None,
         }
@@ -175,6 +179,7 @@ tls                  require TLS of drivers and of HTTP callers [false]
 secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
 vmclock_device       tells a node that its machine was restored from a snapshot; if named, it must work [/dev/vmclock0, if any]
 insecure_listen_anywhere  listen beyond loopback without auth and tls, open to anyone [false]
+insecure_without_logins   a router without auth serves anyone, although the cluster has had logins [false]
 test_expiry_speedup  with test_commands: history, receipts, sessions and cursors expire this much sooner [1]
 test_commands        allow fail points; never in production [false]";
 

@@ -11,7 +11,7 @@ them told the operator to restart it on an empty directory.
 **Cause.** The restart gate asks the peers that the unproven disk names. Routers followed any primary of the right incarnation. And a member that heard of a later membership adopted it with
 its gate open and its log as it was.
 
-**Fix.** A router follows no node whose membership is older than one that it has heard of, from a member or the catalog, unless an operator has vouched since (`router/src/runtime/vintage.rs`).
+**Fix.** A router follows no node whose membership is older than one that it has heard of, from a member or the catalog, unless an operator has vouched since (`protocol/src/vintage.rs`).
 A member that hears of a membership which its log lacks takes part again only if a member of that one knows its disk. Otherwise it sets its data aside and starts as an empty disk (`replica/src/doubt.rs`).
 [The decision](../../decisions/outdated-memberships.md) has the options, the costs and what remains.
 

@@ -58,6 +58,13 @@ impl Admin {
     }
 
     fn refusal_of(&self, group: GroupId) -> Option<String> {
-        self.is_usurped(group).then(|| usurped(group))
+        let forked = || {
+            let name = GroupEntry::name_of(group);
+            format!(
+                "the nodes that lead group {name} have missed a change of its members, and may lack acknowledged writes; \
+                 bring its present members back, or see docs/operating.md"
+            )
+        };
+        self.is_usurped(group).then(|| usurped(group)).or_else(|| self.is_forked(group).then(forked))
     }
 }

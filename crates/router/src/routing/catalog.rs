@@ -43,7 +43,7 @@ impl Routing {
             documents.push(document);
             Ok(())
         };
-        Box::pin(self.scan_catalog(Some(time), collection, query(filter), None, keep)).await?;
+        Box::pin(self.scan_vetted(Some(time), collection, query(filter), None, keep)).await?;
         Ok(documents)
     }
 
@@ -58,7 +58,7 @@ impl Routing {
             entries.push(CollectionEntry::from_document(trusted(&document))?.abridged());
             Ok(())
         };
-        self.scan_catalog(at, SystemCollection::Collections, query(filter), None, keep).boxed_local().await?;
+        self.scan_vetted(at, SystemCollection::Collections, query(filter), None, keep).boxed_local().await?;
         Ok(entries)
     }
 
@@ -69,7 +69,34 @@ impl Routing {
         filter: RawDocumentBuf,
         visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
-        self.scan_catalog(None, collection, query(filter), None, visit).await
+        self.scan_vetted(None, collection, query(filter), None, visit).await
+    }
+
+    async fn scan_vetted(
+        &self,
+        at: Option<Timestamp>,
+        collection: SystemCollection,
+        query: Query,
+        limit: Option<u64>,
+        visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
+        self.vet_catalog(collection).await?;
+        self.scan_catalog(at, collection, query, limit, visit).await
+    }
+
+    /// Only for `vet_catalog` itself. The documents may be a fork's.
+    pub(super) async fn read_unvetted(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+    ) -> Result<Vec<Document>, Cause> {
+        let mut documents = Vec::new();
+        let keep = async |document| {
+            documents.push(document);
+            Ok(())
+        };
+        self.scan_catalog(None, collection, query(filter), None, keep).boxed_local().await?;
+        Ok(documents)
     }
 
     /// Whether it was inserted, rather than there already.
@@ -153,7 +180,7 @@ impl Routing {
             documents.push(document);
             Ok(())
         };
-        self.scan_catalog(at, collection, query, Some(limit), keep).await?;
+        self.scan_vetted(at, collection, query, Some(limit), keep).await?;
         Ok(documents)
     }
 
@@ -163,6 +190,7 @@ impl Routing {
         change: Change,
     ) -> LocalBoxFuture<'_, Result<CatalogWrite, Cause>> {
         async move {
+            self.vet_catalog(collection).await?;
             self.check_permit().await?;
             self.change_catalog(collection, change).await
         }

@@ -78,14 +78,21 @@ impl Routing {
         self.load_key().await?;
         let last_route = self.process().routes.last_number();
         let mut entries = self.read_groups().await?;
-        for entry in &mut entries {
+        self.note_groups(&mut entries, last_route);
+        entries.retain(|entry| entry.standing != Standing::Removed);
+        Ok(entries)
+    }
+
+    /// `last_route` is from before they were read.
+    pub(super) fn note_groups(&self, entries: &mut [GroupEntry], last_route: u64) {
+        for entry in entries.iter_mut() {
             self.compare_vintages(entry);
             if self.process().group_incarnations.list(entry, self.floor()) {
                 self.forget_membership(entry.id);
             }
             self.correct_addresses(entry);
         }
-        self.process().group_incarnations.count_losses(&entries);
+        self.process().group_incarnations.count_losses(entries);
         self.process().routes.note_listing(last_route);
         assert!(self.key().is_some(), "{} groups would be known before the cluster's key", entries.len());
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
@@ -93,8 +100,6 @@ impl Routing {
         lock(&self.process().directory.entries).extend(entries.iter().map(|entry| (entry.id, entry.clone())));
         self.process().directory.note_key_zones(entries.iter().any(|entry| !entry.key_zones_ever.is_empty()));
         self.dial_new_groups();
-        entries.retain(|entry| entry.standing != Standing::Removed);
-        Ok(entries)
     }
 
     /// News of a loss is given only once its records are here too. If the catalog falls silent first, this router goes on serving the

@@ -91,6 +91,10 @@ impl GroupIncarnations {
         listed.iter().filter(|(_, it)| it.succeeded_by > 0).map(|(&id, it)| (id, it.group_incarnation)).collect()
     }
 
+    pub(super) fn is_joining(&self, group: GroupId) -> bool {
+        lock(&self.listed).get(&group).is_some_and(|listed| listed.is_joining)
+    }
+
     pub(crate) fn is_successor(&self, group: GroupId) -> bool {
         lock(&self.listed).get(&group).is_some_and(|listed| listed.forgot_through != CollectionId::default())
     }

@@ -4,16 +4,17 @@
 //! rest, for the catalog as for the others. Routers copy the news into the catalog, for those that start later.
 //!
 //! Invariant: a router follows no node whose membership is older than one that it has heard of, from a member or the catalog.
+//! Of the catalog's own it also hears from data nodes; see `first_contact`.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_protocol::{GroupId, GroupIncarnation, Membership};
+use waybill_protocol::{GroupId, GroupIncarnation, Membership, Vintage};
 
 use super::{Chore, Routing};
-use crate::runtime::{Vintage, lock};
+use crate::runtime::lock;
 
 #[derive(Default)]
 pub(crate) struct Memberships {
@@ -32,7 +33,11 @@ impl Routing {
     ) -> Vintage {
         let mut vintages = lock(&self.process().memberships.vintages);
         let known = vintages.entry((group, group_incarnation)).or_default();
-        *known = vintage.max(*known);
+        // The catalog's outlives every router, so one from before a vouching must not stand in the way of those after it.
+        let is_later = if group == GroupId::CATALOG { vintage.supersedes(*known) } else { vintage > *known };
+        if is_later {
+            *known = vintage;
+        }
         *known
     }
 

@@ -12,8 +12,10 @@ mod collection_ids;
 mod copies;
 mod dating;
 mod directory;
+mod first_contact;
 mod group_incarnations;
 mod key;
+mod logins;
 mod memberships;
 mod overtaken;
 mod owner;
@@ -36,10 +38,12 @@ pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
 pub(crate) use self::catalog::update as catalog_update;
 pub(crate) use self::cluster_version::CLUSTER_VERSION_ID;
 use self::directory::Directory;
+use self::first_contact::FirstContact;
 use self::group_incarnations::GroupIncarnations;
 use self::key::Secrets;
 pub use self::key::Signature;
 pub(crate) use self::key::Signer;
+use self::logins::Logins;
 use self::memberships::Memberships;
 pub(crate) use self::overtaken::WayOut;
 pub use self::owner::Owner;
@@ -74,6 +78,8 @@ struct Terms {
 #[derive(Default)]
 pub(crate) struct Shared {
     secrets: Secrets,
+    first_contact: FirstContact,
+    logins: Logins,
     directory: Directory,
     group_incarnations: GroupIncarnations,
     memberships: Memberships,
@@ -95,6 +101,8 @@ pub(crate) struct Local {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
     ConfirmRoutes,
+    LearnVersion,
+    LookForLogins,
     RecordMembership(GroupId),
     RefreshRoute(CollectionId),
     StoreBookmark(GroupId),

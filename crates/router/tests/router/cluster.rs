@@ -53,6 +53,8 @@ pub(crate) struct Cluster {
     pub(crate) lags: BTreeMap<GroupId, Duration>,
     /// What these groups say of their members, after each answer to a ping.
     pub(crate) memberships: BTreeMap<GroupId, waybill_protocol::Membership>,
+    /// What each group's node keeps of the catalog's.
+    pub(crate) catalog_vintages: BTreeMap<GroupId, CatalogVintage>,
     /// Each with when it arrives, and at which router.
     lagging: Vec<(Instant, usize, GroupId, NodeMessage)>,
     /// Every link lacks room for a request of this size.
@@ -113,6 +115,7 @@ impl Cluster {
             busy: None,
             lags: BTreeMap::new(),
             memberships: BTreeMap::new(),
+            catalog_vintages: BTreeMap::new(),
             lagging: Vec::new(),
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
@@ -209,6 +212,12 @@ impl Cluster {
         self.elect(id);
     }
 
+    /// As if old machines had elected among themselves, with no operator.
+    pub(crate) fn fork(&mut self, id: GroupId, old: MemoryStore) {
+        self.groups.get_mut(&id).unwrap().store = old;
+        self.elect(id);
+    }
+
     /// No router hears of the new term before its next ping, as when a backup relays for it and the news is lost.
     pub(crate) fn vouch_unannounced(&mut self, id: GroupId, old: MemoryStore) {
         let workers = std::mem::take(&mut self.workers);
@@ -297,6 +306,11 @@ impl Cluster {
         }
         self.links[router].0 += ROUTERS as u64;
         self.workers[router] = Some(Router::new(self.configs[router].clone(), self.links[router].0).worker(self.now));
+    }
+
+    pub(crate) fn restart_router_with(&mut self, router: usize, change: impl FnOnce(&mut Config)) {
+        change(&mut self.configs[router]);
+        self.restart_router(router);
     }
 
     pub(crate) fn instant(&self) -> Instant {
@@ -425,7 +439,17 @@ impl Cluster {
             }
             let Some(shard) = &mut group.shard else { continue };
             match &message {
+                RouterMessage::CatalogVintage(told) if told.is_news_to(self.catalog_vintages.get(&to).copied()) => {
+                    self.catalog_vintages.insert(to, *told);
+                }
                 RouterMessage::Ping { reaches_catalog, .. } => {
+                    if let Some(&kept) = self.catalog_vintages.get(&to) {
+                        let due = self.now.instant + self.lags.get(&to).copied().unwrap_or_default();
+                        match self.lags.contains_key(&to) {
+                            true => self.lagging.push((due, router, to, NodeMessage::CatalogVintage(kept))),
+                            false => worker.handle_message(self.now, node(to), NodeMessage::CatalogVintage(kept)),
+                        }
+                    }
                     self.reaches_catalog = *reaches_catalog;
                     match self.lags.get(&to) {
                         _ if self.unanswered == Some((router, to)) => {}

@@ -29,6 +29,9 @@ pub struct RouterStatus {
     /// It reaches no primary, nor a majority of any group's members, and is sending drivers away.
     #[serde(default)]
     pub cut_off: bool,
+    /// It refuses every command, since it lacks `auth` and its cluster has logins.
+    #[serde(default)]
+    pub lacks_auth: bool,
     /// By name, the groups that it sends nothing although their nodes answer, and why.
     #[serde(default)]
     pub refusals: BTreeMap<String, String>,
@@ -53,11 +56,12 @@ impl Admin {
             (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
             ("GET", "/status") => {
                 let found = visit(&self.console.worker, STATUS_PATIENCE, |worker, _, answer| {
-                    _ = answer.send((worker.reach_now().is_cut_off, worker.refusals()));
+                    _ = answer.send((worker.reach_now().is_cut_off, worker.check_logins().is_err(), worker.refusals()));
                 });
-                let (open_transactions, (cut_off, refusals)) = (stats.open_transactions, found.unwrap_or_default());
+                let (open_transactions, (cut_off, lacks_auth, refusals)) =
+                    (stats.open_transactions, found.unwrap_or_default());
                 let drain_s = Some(self.console.control.obeyed().settings.drain_s);
-                Response::json(&RouterStatus { connections, open_transactions, cut_off, refusals, drain_s })
+                Response::json(&RouterStatus { connections, open_transactions, cut_off, lacks_auth, refusals, drain_s })
             }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);
@@ -138,6 +142,9 @@ impl Admin {
             ("GET", "/ready" | "/readyz") if self.service.is_leaving() => {
                 Response::text("503 Service Unavailable", "it is draining its clients, and will then stop")
             }
+            ("GET", "/ready" | "/readyz") if lacks_auth(&self.console.worker) => {
+                Response::text("503 Service Unavailable", "it lacks auth=true, and its cluster has logins")
+            }
             ("GET", "/ready" | "/readyz") => match reach(&self.console.worker) {
                 // One group's election is the same through every router, and must not take them all out of service.
                 Some(Reach { groups, groups_without_primary: lost, .. }) if 2 * lost <= groups => {
@@ -148,6 +155,10 @@ impl Admin {
             _ => self.console.respond(request),
         }
     }
+}
+
+fn lacks_auth(worker: &Mailbox<Mail>) -> bool {
+    visit(worker, STATUS_PATIENCE, |worker, _, answer| _ = answer.send(worker.check_logins().is_err())) == Some(true)
 }
 
 fn reach(worker: &Mailbox<Mail>) -> Option<Reach> {

@@ -93,6 +93,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         steward::tuning(settings);
     let access = AccessConfig {
         is_enforced: settings.auth,
+        heeds_required_logins: !settings.auth && !settings.insecure_without_logins,
         entropy: process::secret_bytes(),
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,

@@ -148,6 +148,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. }
             | NodeMessage::CatalogServes
+            | NodeMessage::CatalogVintage(_)
             | NodeMessage::RelayIsFull(_)
             | NodeMessage::Window { .. } => (None, None),
             NodeMessage::Configuration { .. } => (None, None),

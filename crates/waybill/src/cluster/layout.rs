@@ -20,6 +20,7 @@ use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, Sett
 use super::launch::Start;
 
 pub(super) const FILE_NAME: &str = "cluster.toml";
+const WITHOUT_LOGINS: &str = "insecure_without_logins";
 const REPLICA_SET: &str = "replica_set";
 /// Of that file.
 pub(crate) const FORMAT: u32 = 2;
@@ -289,12 +290,19 @@ impl Layout {
     pub(crate) fn change_settings(&mut self, given: &[Setting]) -> anyhow::Result<bool> {
         let certificates = |it: &Self| (it.secrets().and_then(|dir| std::path::absolute(dir.0).ok()), it.is_on("tls"));
         let (before, certificates_before) = (self.settings.clone(), certificates(self));
+        let had_auth = self.is_on("auth");
         for (key, mut value) in Setting::over_environment(given)? {
             // Later commands may be run from any directory.
             if let ("secrets_dir", Some(path)) = (key.as_str(), value.as_str()) {
                 value = toml::Value::from(&*std::path::absolute(path)?.to_string_lossy());
             }
             self.settings.insert(key, value);
+        }
+        // Every router here has these settings, so to turn `auth` off in them is no oversight.
+        if self.is_on("auth") {
+            self.settings.remove(WITHOUT_LOGINS);
+        } else if had_auth {
+            self.settings.insert(WITHOUT_LOGINS.into(), true.into());
         }
         Settings::from_table(self.settings.clone())?;
         if self.settings.get(REPLICA_SET) != before.get(REPLICA_SET) && self.replica_set_address().is_some() {

@@ -115,7 +115,11 @@ impl ProcessStatus {
             },
             Kind::Router { port } => {
                 let status: Option<RouterStatus> = serde_json::from_str(&answer).ok();
-                let state = status.as_ref().map_or("unreachable", |status| if status.cut_off { CUT_OFF } else { "up" });
+                let state = status.as_ref().map_or("unreachable", |status| match status {
+                    RouterStatus { cut_off: true, .. } => CUT_OFF,
+                    RouterStatus { lacks_auth: true, .. } => "lacks auth",
+                    _ => "up",
+                });
                 let connections = status.as_ref().map(|status| status.connections);
                 let (refusals, drain_s) = status.map(|it| (it.refusals, it.drain_s)).unwrap_or_default();
                 Detail::Router { port, state, connections, refusals, drain_s }
