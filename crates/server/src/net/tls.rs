@@ -43,6 +43,8 @@ struct Loaded {
     expiry_unix_s: i64,
     /// Why the authority here would not accept this machine's own certificate.
     mismatch: Option<rustls::Error>,
+    /// Why no driver would accept the chain that it is shown.
+    public_flaw: Option<&'static str>,
 }
 
 pub(crate) struct Session {
@@ -66,6 +68,9 @@ impl Certificates {
                 self.secrets.authority().display(),
                 self.secrets.member().display()
             );
+        }
+        if let Some(flaw) = loaded.public_flaw {
+            bail!("{} holds a certificate that {flaw}", self.secrets.public().display());
         }
         *self.loaded.write() = loaded;
         Ok(())
@@ -112,12 +117,27 @@ impl Loaded {
                 .verify_client_cert(&own[0], &own[1..], UnixTime::now())
                 .and(answerers.verify_server_cert(&own[0], &own[1..], &member_name(), &[], UnixTime::now()))
                 .err(),
+            public_flaw: read_certificates(&secrets.public())?.iter().find_map(flaw_for_drivers),
             calling: client_config(secrets, &secrets.member())?,
             answering: server(&secrets.member(), members)?,
             drivers: server(&secrets.public(), WebPkiClientVerifier::no_client_auth())?,
             http: server(&secrets.public(), callers.allow_unauthenticated().build()?)?,
             expiry_unix_s,
         })
+    }
+}
+
+/// Whether drivers trust its authority, and by which names they call, cannot be known here.
+fn flaw_for_drivers(certificate: &CertificateDer<'_>) -> Option<&'static str> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let now = x509_parser::time::ASN1Time::now();
+    let usage = parsed.extended_key_usage().ok().flatten();
+    if parsed.validity().not_after < now {
+        Some("has expired")
+    } else if now < parsed.validity().not_before {
+        Some("is not valid yet")
+    } else {
+        usage.filter(|usage| !usage.value.server_auth && !usage.value.any).map(|_| "is not for servers")
     }
 }
 
@@ -218,4 +238,27 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn member_name() -> ServerName<'static> {
     MEMBER_NAME.try_into().expect("it is a host's name")
+}
+
+#[test]
+fn a_reload_refuses_a_public_certificate_that_no_driver_would_accept() {
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = SecretsDir(directory.path().join("secrets"));
+    cluster.create().unwrap();
+    let machine = cluster.admit("db", &["db".into()]).unwrap();
+    let (path, certificates) = (machine.0.join("public.pem"), Certificates::load(machine).unwrap());
+    for (from, until, usage, is_fit) in [
+        (2020, 2021, ServerAuth, false),
+        (2190, 2200, ServerAuth, false),
+        (2020, 2200, ClientAuth, false),
+        (2020, 2200, ServerAuth, true),
+    ] {
+        let (key, mut public) = (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
+        (public.not_before, public.not_after) = (rcgen::date_time_ymd(from, 1, 1), rcgen::date_time_ymd(until, 1, 1));
+        public.extended_key_usages = vec![usage];
+        std::fs::write(&path, public.self_signed(&key).unwrap().pem() + &key.serialize_pem()).unwrap();
+        assert_eq!(certificates.reload().is_ok(), is_fit, "from {from} until {until}");
+    }
 }
