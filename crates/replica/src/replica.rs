@@ -64,6 +64,8 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) echoes: Echoes,
     pub(crate) processor: Processor,
     pub(crate) following: Following,
+    /// The most that every member has been known to hold, under any primary. It is only for reports, since disks can go back.
+    pub(crate) last_level: Option<waybill_protocol::LogIndex>,
     pub(crate) leading: Option<Leading>,
     pub(crate) confirmations: Confirmations,
     pub(crate) handover: Handover,
@@ -131,6 +133,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             silence: Silence::new(config.election_timeout),
             processor: Processor::default(),
             following: Following::default(),
+            last_level: None,
             leading: None,
             confirmations: Confirmations::default(),
             handover: Handover::default(),
@@ -270,6 +273,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     fn tick(&mut self, overdue: Duration) {
         self.tend_doubt();
+        self.note_level();
         self.settle_remnants();
         self.probe_peers();
         self.ask_to_be_named();

@@ -130,9 +130,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Some(_) => State::Recovering,
         };
         let last_index = self.log().end().index;
-        let lag_entries = match self.leading {
-            Some(_) => {
-                last_index.0 - self.peers.iter().map(|peer| self.matched(peer.member)).fold(last_index, Ord::min).0
+        let lag_entries = match &self.leading {
+            Some(leading) => {
+                last_index.0
+                    - leading.backups.iter().map(|backup| self.likely_held_by(backup)).fold(last_index, Ord::min).0
             }
             None => {
                 let target = self.following.heartbeat.map(|heartbeat| heartbeat.target).unwrap_or_default();

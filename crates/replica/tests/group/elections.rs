@@ -138,3 +138,17 @@ fn the_second_backup_syncs_in_batches_until_it_is_needed() {
     group.run(3000);
     assert!(syncs(&group, second) - before > 800);
 }
+
+#[test]
+fn a_member_that_died_before_an_election_lags_only_by_what_it_missed() {
+    let mut group = Group::new(1, |_| {});
+    group.write(500);
+    group.run(1000);
+    let [dead, ..] = group.roles();
+    let held = group.status(dead).last_index;
+    group.crash(dead);
+    group.write(3);
+    group.run(1000);
+    let successor = group.status(group.primary().unwrap());
+    assert_eq!(successor.lag_entries, successor.last_index.0 - held.0);
+}
