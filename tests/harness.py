@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 import sys
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -49,6 +50,14 @@ class Cluster(Launcher):
         except ClusterError as error:
             error.add_note(self.log_tails())
             raise
+
+    def verdict(self, uri=None):
+        """What `cluster status` prints, from the directory or through a router. Its exit code must agree."""
+        target = ["--uri", uri] if uri else ["--dir", self.directory]
+        done = subprocess.run([self.binary, "cluster", "status", *target], capture_output=True, text=True, timeout=60, check=False)
+        is_out = any(words in done.stdout for words in ("NO PRIMARY", "NO ROOM FOR WRITES", "REFUSED BY ROUTERS"))
+        assert done.returncode == (3 if is_out else 0), done
+        return done.stdout
 
     @property
     def name(self):

@@ -81,7 +81,7 @@ def read(cluster):
 def assert_unserved(cluster):
     with pytest.raises(PyMongoError), pymongo.timeout(4):
         read(cluster)
-    assert "NO PRIMARY: g0." in cluster.run("status")
+    assert "NO PRIMARY: g0." in cluster.verdict()
 
 
 class VmClock:
@@ -260,7 +260,7 @@ def test_after_two_lost_disks_the_survivor_is_vouched_for(own, is_rebooted):
 
 def verdicts(cluster):
     """From the launcher's directory, and through a router."""
-    return [cluster.run("status"), waybill("cluster", "status", "--uri", cluster.uri).stdout]
+    return [cluster.verdict(), waybill("cluster", "status", "--uri", cluster.uri).stdout]
 
 
 def says(cluster, words):

@@ -7,6 +7,7 @@ import pytest
 from harness import eventually, fails, free_ports
 from pymongo import MongoClient
 from test_router_threads import filled, metric
+from test_tls import waybill
 
 from drills.cluster import Cluster
 from drills.launcher import run
@@ -111,7 +112,8 @@ def test_drivers_leave_a_router_that_is_cut_off(cluster, clients):
             eventually(lambda: len(client.nodes) == 1, "the driver leaves the router")
             assert time.monotonic() - cut_at < PROMISED_SECONDS
             eventually(lambda: cluster.process(lost.name).state == "cut off", "the status shows it")
-            assert "NO PRIMARY" in run(cluster.binary, "cluster", "status", "--uri", f"mongodb://127.0.0.1:{lost.port}")
+            said = waybill("cluster", "status", "--uri", f"mongodb://127.0.0.1:{lost.port}")
+            assert "NO PRIMARY" in said.stdout and said.returncode == 3
     write(clients[0])
 
 

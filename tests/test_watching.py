@@ -182,11 +182,11 @@ def test_health_readiness_and_status_through_an_outage(watched):
         assert table.count(" primary  ") == 2 and table.count(" backup  ") == 4 and "Every group has a primary" in table
 
     with watched.killed("g0-a"):
-        eventually(lambda: "short of a member: g0." in remote_status(watched), "one member is missed")
+        eventually(lambda: "short of a member: g0." in watched.verdict(watched.uri), "one member is missed")
         with watched.killed("g0-b"), watched.killed("catalog-a"), watched.killed("catalog-b"):
             # With no primary anywhere, not even in the catalog, each member still answers for itself.
-            eventually(lambda: "NO PRIMARY: g0, catalog." in remote_status(watched), "no group has a primary")
-            assert "NO PRIMARY: g0, catalog." in watched.run("status")
+            eventually(lambda: "NO PRIMARY: g0, catalog." in watched.verdict(watched.uri), "no group has a primary")
+            assert "NO PRIMARY: g0, catalog." in watched.verdict()
             groups = json.loads(remote_status(watched, "--json"))["groups"]
             silent = [[member["state"] == "unreachable" for member in group["members"]] for group in groups]
             assert silent == [[True, True, False]] * 2

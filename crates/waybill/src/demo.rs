@@ -45,7 +45,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
     };
     let (layout, _children) = up::bring_up(&plan, &*up::watch_for_interruption()?)?;
     let status = ClusterStatus::gather(&layout);
-    eprintln!("{}", status.table());
+    eprintln!("{}", status.table().text);
     say(&format!("Watch it live in the console: {}", status.console().context("no router is up")?));
 
     let shown = show(&layout, args);
@@ -114,7 +114,7 @@ fn wait_for(layout: &Layout, what: &str, wanted: impl Fn(&ProcessStatus) -> bool
         }
         std::thread::sleep(Duration::from_millis(10));
     }
-    bail!("gave up waiting for {what}:\n{}", ClusterStatus::gather(layout).table())
+    bail!("gave up waiting for {what}:\n{}", ClusterStatus::gather(layout).table().text)
 }
 
 fn say(line: &str) {

@@ -61,7 +61,7 @@ fn main() -> ExitCode {
     // Stores, logs, backups and exports would give the machine's other users all that a login guards.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let outcome = match Command::parse() {
-        Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
+        Command::Cluster(command) => cluster::run(command),
         Command::Node(args) => {
             await_pid_file().and_then(|()| args.run(env!("WAYBILL_COMMIT"))).map(|()| ExitCode::SUCCESS)
         }

@@ -16,6 +16,7 @@ mod table;
 pub(crate) mod up;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -23,6 +24,10 @@ use waybill_server::{CLUSTER_HEADER, CONSENT_HEADER};
 
 use layout::Layout;
 use status::ClusterStatus;
+use table::Verdict;
+
+/// 1 says that the command itself failed, and 2 that it was mistyped.
+const NOT_SERVING: u8 = 3;
 
 const VOUCH_RISK: &str = "\
 After its machine reboots, a node cannot tell whether its disk is current, so it waits to hear from both of its peers. \
@@ -37,7 +42,7 @@ that touched it can be left half applied. If the missing peer can be brought bac
 pub(crate) enum Command {
     /// Start a cluster, or restart the one in --dir, and print its connection string
     Up(up::Args),
-    /// Show the state of every process
+    /// Show the state of every process. Without --json, exit 3 if some group has no primary or takes no writes
     Status {
         /// The directory that `cluster up` was given
         #[arg(long, required_unless_present = "uri")]
@@ -157,17 +162,10 @@ pub(crate) struct Existing {
     dir: PathBuf,
 }
 
-pub(crate) fn run(command: Command) -> anyhow::Result<()> {
-    match command {
+pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let outcome = match command {
         Command::Up(args) => up::run(&args),
-        Command::Status { dir, uri, json } => {
-            let text = match dir {
-                Some(dir) if json => serde_json::to_string(&ClusterStatus::gather(&Layout::load(&dir)?))?,
-                Some(dir) => ClusterStatus::gather(&Layout::load(&dir)?).table(),
-                None => remote::status(&uri.unwrap_or_default(), json)?,
-            };
-            Ok(std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?)
-        }
+        Command::Status { dir, uri, json } => return show_status(dir, uri, json),
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
         Command::AddGroup(args) => groups::add(&args),
         Command::RemoveGroup { target, name } => groups::remove(&target, &name),
@@ -191,7 +189,18 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             ensure!(accept_data_loss, "nothing was done.\n\n{VOUCH_RISK}\n\nTo go ahead, add --accept-data-loss.");
             vouch(&Layout::load(&cluster.dir)?, &name)
         }
-    }
+    };
+    outcome.map(|()| ExitCode::SUCCESS)
+}
+
+fn show_status(dir: Option<PathBuf>, uri: Option<String>, json: bool) -> anyhow::Result<ExitCode> {
+    let Verdict { text, is_serving } = match dir {
+        Some(dir) if json => Verdict::of_json(serde_json::to_string(&ClusterStatus::gather(&Layout::load(&dir)?))?),
+        Some(dir) => ClusterStatus::gather(&Layout::load(&dir)?).table(),
+        None => remote::status(&uri.unwrap_or_default(), json)?,
+    };
+    std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?;
+    Ok(if is_serving { ExitCode::SUCCESS } else { NOT_SERVING.into() })
 }
 
 pub(crate) fn start(layout: &Layout, name: &str) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use waybill_server::NodeStatus;
 
-use super::table;
+use super::table::{self, Verdict};
 
 #[derive(Deserialize)]
 struct Group {
@@ -23,7 +23,7 @@ struct Member {
     status: NodeStatus,
 }
 
-pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
+pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<Verdict> {
     let reply = waybill_client::ask_any_router(uri, &rawdoc! { "clusterStatus": 1 })?;
     let mut reply = Document::try_from(reply)?;
     for generic in ["ok", "$clusterTime", "operationTime"] {
@@ -31,7 +31,7 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
     }
     let mut reply = serde_json::to_value(reply)?;
     if json {
-        return Ok(reply.to_string());
+        return Ok(Verdict::of_json(reply.to_string()));
     }
     let groups = reply.get_mut("groups").map(Value::take).unwrap_or_default();
     let groups: Vec<Group> = serde_json::from_value(groups).context("cannot understand the router's answer")?;
@@ -43,5 +43,5 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
     let header = [&["GROUP", "MEMBER", "STATE", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
     let refusals = groups.iter().filter_map(|group| Some((group.name.clone(), group.refusal.clone()?))).collect();
     let verdict = table::verdict(members().map(|(group, member)| (group, &member.status)), &refusals);
-    Ok(format!("{}\n\n{verdict}", table::align(&header, rows)))
+    Ok(Verdict { text: format!("{}\n\n{}", table::align(&header, rows), verdict.text), ..verdict })
 }

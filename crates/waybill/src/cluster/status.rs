@@ -72,7 +72,8 @@ impl ClusterStatus {
         self.processes.iter().any(|one| one.is_primary() && one.process.group() == Some(group))
     }
 
-    pub(crate) fn table(&self) -> String {
+    /// With its verdict.
+    pub(crate) fn table(&self) -> table::Verdict {
         let header = [&["NAME", "STATE", "PID", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
         let rows = table::align(&header, self.processes.iter().map(row));
         let (mut members, mut refused) = (Vec::new(), BTreeMap::new());
@@ -88,7 +89,8 @@ impl ClusterStatus {
         let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
         let unfinished = |old| format!(" {old} may be a member until `cluster replace {old}` has finished.");
         let unfinished: String = self.being_replaced.iter().map(unfinished).collect();
-        format!("{rows}\n\n{verdict}{cut_off}{unfinished}{console}\n{}", self.uri)
+        let text = format!("{rows}\n\n{}{cut_off}{unfinished}{console}\n{}", verdict.text, self.uri);
+        table::Verdict { text, ..verdict }
     }
 
     /// That of the first router which is up.

@@ -27,12 +27,26 @@ pub(super) fn align(header: &[&str], rows: impl Iterator<Item = Vec<String>>) ->
     rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
+/// What `cluster status` prints, or the end of that.
+pub(crate) struct Verdict {
+    pub text: String,
+    /// False if some group has no primary, takes no writes, or is refused by a router.
+    pub is_serving: bool,
+}
+
+impl Verdict {
+    /// A script judges for itself, and must be able to read it whatever is down.
+    pub(super) fn of_json(text: String) -> Self {
+        Self { text, is_serving: true }
+    }
+}
+
 /// The last line, which spares a person reading two hundred rows. Each member comes with its group's name. `refusals` has
 /// the groups that some router will not use, and its reasons.
 pub(super) fn verdict<'a>(
     members: impl Iterator<Item = (&'a str, &'a NodeStatus)>,
     refusals: &BTreeMap<String, String>,
-) -> String {
+) -> Verdict {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     members.for_each(|(group, member)| groups.entry((group.len(), group)).or_default().push(member));
     let mut sentences = Vec::from_iter(refusals.values().map(|why| format!("REFUSED BY ROUTERS: {why}.")));
@@ -43,10 +57,10 @@ pub(super) fn verdict<'a>(
         }
     }
     if sentences.is_empty() {
-        "Every group has a primary, and all its members.".to_owned()
-    } else {
-        sentences.join(" ")
+        sentences.push("Every group has a primary, and all its members.".to_owned());
     }
+    let takes_writes = |members: &Vec<_>| primary(members).is_some_and(|primary| !primary.refuses_writes);
+    Verdict { text: sentences.join(" "), is_serving: refusals.is_empty() && groups.values().all(takes_writes) }
 }
 
 type Symptom = fn(&[&NodeStatus]) -> bool;
@@ -79,6 +93,6 @@ fn a_backup_that_is_full_or_has_fallen_behind_is_no_spare() {
         (NodeStatus { disk_full: true, ..backup.clone() }, "Serving, but a member's disk is full: g0."),
         (NodeStatus { fallen_behind: true, ..backup.clone() }, "Serving, but short of a member: g0."),
     ] {
-        assert_eq!(verdict([&primary, &backup, &third].map(|it| ("g0", it)).into_iter(), &BTreeMap::new()), said);
+        assert_eq!(verdict([&primary, &backup, &third].map(|it| ("g0", it)).into_iter(), &BTreeMap::new()).text, said);
     }
 }

@@ -237,7 +237,7 @@ fn wait_until_formed(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Resul
         let status = ClusterStatus::gather(layout);
         check_running(layout, status.processes.iter().filter(|one| one.node().is_some()))?;
         let Some(&group) = layout.unformed.iter().find(|group| !status.has_primary(**group)) else { return Ok(()) };
-        ensure!(started.elapsed() < SERVING_TIME_MAX, "{} has not formed.\n{}", GroupName(group), status.table());
+        ensure!(started.elapsed() < SERVING_TIME_MAX, "{} has not formed.\n{}", GroupName(group), status.table().text);
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
         std::thread::sleep(CHECK_EVERY);
     }
@@ -272,7 +272,7 @@ fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Resu
         } else if started.elapsed() > SERVING_TIME_MAX {
             let cause =
                 leaderless.map_or("A router is silent".into(), |group| format!("{} has no primary", GroupName(group)));
-            bail!(NotServing(format!("{cause}.\n{}", status.table())));
+            bail!(NotServing(format!("{cause}.\n{}", status.table().text)));
         }
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
         std::thread::sleep(CHECK_EVERY);
