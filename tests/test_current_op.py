@@ -43,11 +43,12 @@ def test_a_stuck_write_is_listed_and_can_be_killed(cluster, db, watching_from):
 @pytest.mark.parametrize("watching_from", [0, 1])
 def test_a_forgotten_transaction_is_listed_and_can_be_killed(cluster, db, watching_from):
     db.stock.insert_one({"_id": 1, "crates": 0})
-    with cluster.router(0) as client, cluster.router(watching_from) as watcher, client.start_session() as session:
+    with cluster.router(0, appname="idle") as client, cluster.router(watching_from) as watcher, client.start_session() as session:
         session.start_transaction()
         client[db.name].stock.update_one({"_id": 1}, {"$set": {"crates": 1}}, session=session)
         question = {"currentOp": 1, "lsid.id": session.session_id["id"], "type": "idleSession"}
         [idle] = eventually(lambda: watcher.admin.command(question)["inprog"], "the transaction is listed")
+        assert idle["appName"] == "idle" and idle["client"].startswith("127.0.0.1:")
         watcher.admin.command("killOp", op=idle["opid"])
         assert db.command("findAndModify", "stock", update={"$inc": {"crates": 5}}, maxTimeMS=30_000)["value"]["crates"] == 0
         with fails(251, TRANSIENT):

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::{Code, Error};
 use waybill_protocol::Instant;
-use waybill_router::{Account, Result};
+use waybill_router::{Account, Peer, Result};
 
 use crate::commands::{Command, Handler, Kind, post_long_operations};
 use crate::connection::Connection;
@@ -50,7 +50,7 @@ struct Posting {
 
 #[derive(Default)]
 pub(crate) struct Activity {
-    pub(crate) application: Mutex<Option<String>>,
+    peer: Mutex<Arc<Peer>>,
     running: Mutex<Option<InProgress>>,
     is_killed: AtomicBool,
     commands: AtomicU64,
@@ -129,6 +129,18 @@ impl Activities {
 }
 
 impl Activity {
+    pub(crate) fn peer(&self) -> Arc<Peer> {
+        lock(&self.peer).clone()
+    }
+
+    pub(crate) fn set_peer(&self, peer: Peer) {
+        *lock(&self.peer) = Arc::new(peer);
+    }
+
+    pub(crate) fn application(&self) -> Option<String> {
+        lock(&self.peer).application.clone()
+    }
+
     pub(crate) fn is_killed(&self) -> bool {
         self.is_killed.load(Relaxed)
     }

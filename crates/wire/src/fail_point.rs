@@ -69,7 +69,7 @@ impl FailPoints {
 
 /// The handshake that names an application can itself be made to fail.
 fn application(call: &Call) -> Option<String> {
-    let known = crate::activity::lock(&call.connection.tracker.activity.application).clone();
+    let known = call.connection.tracker.activity.application();
     known.or_else(|| commands::application_name(call.arguments.peek("client")?.as_document()?))
 }
 

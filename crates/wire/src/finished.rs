@@ -7,7 +7,7 @@ use waybill_document::Code;
 use waybill_protocol::Instant;
 use waybill_router::{Account, Cost, CursorId};
 
-use crate::activity::{Activity, lock};
+use crate::activity::Activity;
 use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 use crate::frame::{Invalid, Message};
@@ -111,6 +111,6 @@ impl Finished {
     }
 
     pub fn application(&self) -> Option<String> {
-        lock(&self.activity.application).as_ref().map(|name| format!("{name:.128}"))
+        self.activity.application()
     }
 }

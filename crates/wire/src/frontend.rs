@@ -1,7 +1,7 @@
 //! What a server or a simulator drives: frames from clients go in, and frames for clients come out.
 
 use std::cell::{Cell, RefCell};
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -130,10 +130,11 @@ impl Frontend {
         Self { host: Rc::new(host), review: Review::default(), queries, connections: FxHashMap::default() }
     }
 
-    pub fn handle_opened(&mut self, id: ConnectionId, address: IpAddr) {
+    pub fn handle_opened(&mut self, id: ConnectionId, address: SocketAddr) {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
-        let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address));
+        let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address.ip()));
+        connection.tracker.activity.set_peer(waybill_router::Peer { address, application: None });
         self.host.shared.activities.open(&connection);
         self.serve(id, connection);
     }

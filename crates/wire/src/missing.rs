@@ -105,7 +105,7 @@ impl Connection {
         let feature = feature[..feature.floor_char_boundary(NAME_BYTES_MAX)].replace(needs_escape, "?");
         if let Some(count) = self.host.shared.missing_features.count(&feature, self.host.worker.now().instant) {
             let database = format!("{database:.64}");
-            let application = lock(&self.tracker.activity.application).clone();
+            let application = self.tracker.activity.application();
             let message = "refused a feature that Waybill lacks; its client may have carried on without it";
             tracing::warn!(feature, command, database, application, connection = self.serial, count, "{message}");
         }

@@ -34,7 +34,7 @@ impl Rig {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
         let worker = Router::new(config, 1).worker(now);
         let mut frontend = Frontend::new(service, worker.clone());
-        frontend.handle_opened(CLIENT, std::net::Ipv4Addr::LOCALHOST.into());
+        frontend.handle_opened(CLIENT, (std::net::Ipv4Addr::LOCALHOST, 0).into());
         Self { worker, frontend, now }
     }
 
@@ -137,7 +137,7 @@ fn a_flood_of_new_commands_holds_up_neither_open_transactions_nor_another_tenant
     continuing.append(bson::cstr!("lsid"), rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) });
     let flood = std::iter::repeat_n((1, &new), FLOOD as usize);
     for (id, (host, body)) in (10..).map(ConnectionId).zip(flood.chain([(2, &new), (1, &continuing)])) {
-        rig.frontend.handle_opened(id, [10, 0, 0, host].into());
+        rig.frontend.handle_opened(id, ([10, 0, 0, host], 0).into());
         assert!(rig.frontend.handle_frame(id, message(0, body).into()));
     }
     let turn = |rig: &mut Rig| {
@@ -160,7 +160,7 @@ fn the_wait_to_start_counts_towards_a_time_limit() {
     let mut rig = Rig::new();
     let find = message(0, &rawdoc! { "find": "c", "maxTimeMS": 100, "$db": "d" });
     for id in (10..2010).map(ConnectionId) {
-        rig.frontend.handle_opened(id, [10, 0, 0, 1].into());
+        rig.frontend.handle_opened(id, ([10, 0, 0, 1], 0).into());
         assert!(rig.frontend.handle_frame(id, find.clone().into()));
     }
     // Some start at once, some after this, and the rest never.
@@ -173,7 +173,7 @@ fn the_wait_to_start_counts_towards_a_time_limit() {
 #[test]
 fn frames_that_come_together_take_turns_with_other_clients() {
     let (mut rig, other) = (Rig::new(), ConnectionId(2));
-    rig.frontend.handle_opened(other, std::net::Ipv4Addr::LOCALHOST.into());
+    rig.frontend.handle_opened(other, (std::net::Ipv4Addr::LOCALHOST, 0).into());
     (0..20).for_each(|_| assert!(rig.send(ping())));
     rig.worker.run(rig.now);
     assert_eq!(rig.effects().len(), 1);
@@ -361,7 +361,7 @@ proptest! {
             *place.get_mut(&mut frame) = byte;
         }
         let mut rig = Rig::new();
-        rig.frontend.handle_opened(ConnectionId(2), std::net::Ipv4Addr::LOCALHOST.into());
+        rig.frontend.handle_opened(ConnectionId(2), (std::net::Ipv4Addr::LOCALHOST, 0).into());
         let _ = rig.frontend.handle_frame(ConnectionId(2), frame.into());
         prop_assert!(rig.run_for(Duration::from_secs(600)).len() <= 1);
         prop_assert_eq!(rig.command(&rawdoc! { "ping": 1, "$db": "admin" }).get_f64("ok").unwrap(), 1.0);
@@ -378,7 +378,7 @@ fn one_clients_many_connections_take_turns_with_other_clients() {
         let mut rig = Rig::new();
         let crowd: Vec<_> = (2..6).map(ConnectionId).collect();
         for id in &crowd {
-            rig.frontend.handle_opened(*id, [127, 0, 0, 2].into());
+            rig.frontend.handle_opened(*id, ([127, 0, 0, 2], 0).into());
         }
         rig.worker.run(rig.now);
         for id in &crowd {

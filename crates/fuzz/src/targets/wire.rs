@@ -13,7 +13,7 @@ pub(super) fn frames(mut input: &[u8]) {
     let mut now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
     let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
     let (mut frontend, client) = (Frontend::new(&Service::default(), worker.clone()), ConnectionId(1));
-    frontend.handle_opened(client, std::net::Ipv4Addr::LOCALHOST.into());
+    frontend.handle_opened(client, (std::net::Ipv4Addr::LOCALHOST, 0).into());
     while let Ok(Some(length)) = frame_length(input) {
         // A last frame that is too short is given its true length, so that mutations need not keep the two in step.
         let mut frame = input.split_off(..length.min(input.len())).unwrap_or_default().to_vec();

@@ -5,8 +5,8 @@
 //! transaction that was idle then, and stays idle for a while, is aborted, which its client may always be told.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
-use std::sync::Mutex;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use waybill_protocol::Instant;
@@ -22,10 +22,18 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct TurnedAway(Mutex<BTreeSet<Option<IpAddr>>>);
 
+/// The other end of a client's connection.
+#[derive(Debug)]
+pub struct Peer {
+    pub address: SocketAddr,
+    /// From its handshake.
+    pub application: Option<String>,
+}
+
 /// The sender of a transaction's latest statement.
 #[derive(Default)]
 pub(crate) struct Client {
-    address: Option<IpAddr>,
+    pub(super) peer: Option<Arc<Peer>>,
     shut_out_at: Option<Instant>,
 }
 
@@ -36,7 +44,8 @@ impl Transactions {
             for session in shard.values_mut() {
                 let Stage::Open(transaction) = &mut session.stage else { continue };
                 let client = &mut transaction.client;
-                if client.address.is_some() && (refused.contains(&None) || refused.contains(&client.address)) {
+                let address = client.peer.as_ref().map(|peer| peer.address.ip());
+                if address.is_some() && (refused.contains(&None) || refused.contains(&address)) {
                     client.shut_out_at.get_or_insert(now);
                 }
                 if client.shut_out_at.is_some_and(|then| now >= then + PATIENCE) {
@@ -48,9 +57,15 @@ impl Transactions {
     }
 }
 
+impl Default for Peer {
+    fn default() -> Self {
+        Self { address: (Ipv4Addr::UNSPECIFIED, 0).into(), application: None }
+    }
+}
+
 impl Client {
-    pub(crate) fn at(address: IpAddr) -> Self {
-        Self { address: Some(address), shut_out_at: None }
+    pub(crate) fn at(peer: Arc<Peer>) -> Self {
+        Self { peer: Some(peer), shut_out_at: None }
     }
 }
 

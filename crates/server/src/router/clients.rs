@@ -2,7 +2,7 @@
 //! has passed, so what it can make the router hold is bounded. `allowance` bounds how long, and what all hold together.
 
 use std::io::{self, ErrorKind};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -126,7 +126,9 @@ impl Clients {
             SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
             let session = self.tls.as_ref().map(Certificates::serve_driver).transpose()?;
             // A client that has gone already has no address, and the first read will find that out.
-            let address = socket.peer_addr().map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip().to_canonical());
+            let address = socket.peer_addr().map_or((Ipv4Addr::UNSPECIFIED, 0).into(), |peer| {
+                SocketAddr::new(peer.ip().to_canonical(), peer.port())
+            });
             let stream = Stream::register(socket, registry, Source::Client(id.0).into(), 0)?.with_tls(session);
             io::Result::Ok((stream, address))
         };

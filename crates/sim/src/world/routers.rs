@@ -155,7 +155,7 @@ impl World {
                 thread.worker.handle_link_down(now, id(node));
             }
             Input::Frame { client, wait, frame } => {
-                thread.frontend.handle_opened(client.connection(wait), std::net::Ipv4Addr::LOCALHOST.into());
+                thread.frontend.handle_opened(client.connection(wait), (std::net::Ipv4Addr::LOCALHOST, 0).into());
                 let _ = thread.frontend.handle_frame(client.connection(wait), frame);
             }
             Input::HangUp { client, wait } => thread.frontend.handle_closed(client.connection(wait)),

@@ -11,7 +11,6 @@ use bson::Document;
 
 pub(crate) use self::changes::Change;
 use crate::access::LoginAttempt;
-use crate::activity::lock;
 use crate::connection::Connection;
 use crate::frame::Message;
 use crate::frontend::Shared;
@@ -107,7 +106,7 @@ impl Connection {
 
     fn audit_details(&self) -> Document {
         let mut details = bson::doc! { "connection": self.serial as i64 };
-        if let Some(application) = &*lock(&self.tracker.activity.application) {
+        if let Some(application) = self.tracker.activity.application() {
             details.insert("application", format!("{application:.128}"));
         }
         details

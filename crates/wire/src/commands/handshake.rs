@@ -7,7 +7,6 @@ use bson::{RawDocument, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_router::Result;
 
-use crate::activity::lock;
 use crate::call::{BATCH_WRITES_MAX, Call};
 use crate::compression::Compressor;
 use crate::frame::MESSAGE_BYTES_MAX;
@@ -25,7 +24,8 @@ const LEAVING_PAUSE_MS: u64 = 200;
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     let client = call.arguments.optional("client")?;
     if let Some(name) = client.and_then(application_name) {
-        *lock(&call.connection.tracker.activity.application) = Some(name);
+        let activity = &call.connection.tracker.activity;
+        activity.set_peer(waybill_router::Peer { application: Some(name), ..*activity.peer() });
     }
     let mut process_id = [0; 12];
     process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());

@@ -15,7 +15,7 @@ use waybill_router::{OpenTransaction, Result};
 
 use super::collections::matching;
 use crate::access::Rights;
-use crate::activity::{Activity, InProgress, lock};
+use crate::activity::{Activity, InProgress};
 use crate::arguments::{Arguments, LooseBool};
 use crate::call::Call;
 use crate::frontend::Host;
@@ -287,9 +287,7 @@ fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InPro
         "command": abridged(body),
         "killPending": activity.is_killed(),
     };
-    if let Some(name) = lock(&activity.application).as_deref() {
-        entry.append(cstr!("appName"), name);
-    }
+    describe_peer(&activity.peer(), &mut entry);
     if let Some(account) = &running.account {
         entry.append(cstr!("effectiveUsers"), users(account));
         if let Some(given) = session_under(body, "lsid").filter(|_| host.worker.router().config().access.is_enforced) {
@@ -309,7 +307,7 @@ fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InPro
 fn of_transaction(host: &Host, transaction: &OpenTransaction) -> RawDocumentBuf {
     let (session, number) = (Uuid::from_bytes(transaction.id.session.0), transaction.id.number);
     let age = host.worker.now().instant.0.saturating_sub(transaction.began.0);
-    rawdoc! {
+    let mut entry = rawdoc! {
         "type": "idleSession",
         "host": host.shared.machine.address.as_str(),
         "desc": "inactive transaction",
@@ -320,7 +318,14 @@ fn of_transaction(host: &Host, transaction: &OpenTransaction) -> RawDocumentBuf 
             "parameters": { "txnNumber": number as i64, "autocommit": false },
             "timeOpenMicros": age.as_micros() as i64,
         },
-    }
+    };
+    transaction.peer.iter().for_each(|peer| describe_peer(peer, &mut entry));
+    entry
+}
+
+fn describe_peer(peer: &waybill_router::Peer, entry: &mut RawDocumentBuf) {
+    entry.append(cstr!("client"), peer.address.to_string());
+    peer.application.iter().for_each(|name| entry.append(cstr!("appName"), name.as_str()));
 }
 
 fn users(account: &waybill_router::Account) -> RawArrayBuf {
