@@ -1,7 +1,7 @@
 """Runs the scripts in tests/bugs, a few at a time, and says which bugs still show.
 
 Each script exits 1 while its bug shows, 0 once it does not, and 2 if it could not tell. Only 0 counts as gone.
-The drill fails if a bug that tests/bugs/list.txt calls fixed is not gone.
+The drill fails if a bug that tests/bugs/list.txt calls fixed is not gone. One that it calls a limit is counted apart from the open ones.
 """
 
 import argparse
@@ -29,13 +29,19 @@ class Verdict(enum.Enum):
     UNKNOWN = 2
 
 
+class State(enum.Enum):
+    OPEN = "open"
+    FIXED = "fixed"
+    LIMIT = "limit"
+
+
 @dataclasses.dataclass(frozen=True)
 class Bug:
     """One line of list.txt, which says what the words mean."""
 
     name: str
     kind: str
-    is_open: bool
+    state: State
     notes: frozenset[str]
 
     @classmethod
@@ -46,7 +52,7 @@ class Bug:
                 kind = line.removeprefix("# ")
             elif line:
                 state, name, *notes = line.split()
-                bugs.append(cls(name, kind, {"open": True, "fixed": False}[state], frozenset(notes)))
+                bugs.append(cls(name, kind, State(state), frozenset(notes)))
         return bugs
 
     def run(self, port: int) -> tuple[Verdict, str]:
@@ -89,8 +95,9 @@ def main() -> int:
 
     with ThreadPoolExecutor(options.jobs) as pool:
         left = [bug for bug, gone in zip(bugs, pool.map(is_gone, bugs), strict=True) if not gone]
-    back = [bug.name for bug in left if not bug.is_open]
-    print(json.dumps({"ok": not back, "run": len(bugs), "gone": len(bugs) - len(left), "fixed_but_not_gone": back}))
+    back, still_open, limits = ([bug.name for bug in left if bug.state is state] for state in (State.FIXED, State.OPEN, State.LIMIT))
+    counts = {"run": len(bugs), "gone": len(bugs) - len(left), "open": len(still_open), "limits": len(limits)}
+    print(json.dumps({"ok": not back, **counts, "fixed_but_not_gone": back}))
     return int(bool(back))
 
 

@@ -18,7 +18,36 @@ A witness that is told afterwards narrows the window and leaves the case.
 
 ## A machine is restored with its memory
 
-[No fix exists](../bugs/limits/bug-machine_restored_with_its_memory.md), and a partial one was tried. Another was kept: a laggard that has heard of the write refuses its vote.
+We argued that [no fix exists](../bugs/limits/bug-machine_restored_with_its_memory.md), and were wrong for most restores: [the machine has lost uptime](lost-uptime.md). The argument still holds for one that has lost none, or too little to tell from drift, and has no VM generation ID.
+Its member and the laggard then hold the same bytes, and read the same clocks, as if the primary had died at the snapshot and the member's process had been down since. There they must serve.
+
+## Old machines whose names were taken
+
+New machines take two members' names, which changes no membership. They fall silent, the old two come back under those names, and the third member reboots on an old disk. All three disks are then old, and hold the same bytes as
+after a power cut, from which a group must come back by itself. A router that has run all along sees the same membership, and a term that may be the latest. Only a witness of every write could tell, as [above](#two-of-a-groups-three-disks-are-lost-while-the-third-lags).
+The script loses 50 of 50, in the runs in which it shows.
+
+## A fork of the catalog lists no group that can tell
+
+A new router knows only the addresses that it was given. [Data nodes expose a fork](witnesses-of-the-catalog.md), but it finds those through the fork. If that lists no group, the router sees what it would in a new cluster, which it must serve.
+If the nodes that answer were all away when the members changed, it sees what it would if nothing had changed and the other groups were down. To wait for those would break promise 5.
+
+## A retry that only a dead router and a lost group knew of
+
+With every witness gone, the retry and a new session's first write are the same request, and the second must be served. Only a third party that hears of each write before it runs could tell them apart. Claim replicas do, unless three are silent, and to wait for them then
+would stop a healthy group for another's election. [Two narrower fixes were tried](../bugs/lost-groups/bug-retry_known_only_to_a_dead_router_runs_again.md). The first effect went with the group, so the data holds the write once.
+
+## A number is used twice while three claim replicas are down
+
+A transaction must commit while group C elects, so C does not hear of it. A write to C must be served while all the others elect. Two sides that must each serve alone cannot exclude each other.
+[Waiting was built](../bugs/retries/bug-retryable_write_takes_a_transactions_number.md), and the healthy group then took 0 of 4 ordinary inserts. No reply is false, and no stock driver reuses a number.
+
+## An aborted ID is sent again after its claim replicas are lost
+
+A router may say that an ID can never commit once claim replicas have refused it. If all that knew of it are lost, and the router that said it never reports, nothing that is left differs from a story in which the ID is new, and a new one must run. A statement that was merely late
+can be told by its old cluster time. One that a client sends afresh has a new time. To record each abort in every group would make it wait for any that is electing.
+
+These six are [stated as limits](../../docs/guarantees.md#limits-that-have-no-fix), and each keeps a test that shows it.
 
 ## After a reboot, a member needs both of its peers
 

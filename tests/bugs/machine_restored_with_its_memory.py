@@ -1,8 +1,8 @@
 """A machine is put back to a snapshot of its disk and its memory, while the primary is down and the third member lags. Its member votes
 at once, and acknowledged writes are lost.
 
-Promises broken: 1, and 6 ("A node that returns with an old or empty disk catches up before it votes or answers").
-Cause: nothing in such a machine differs from one that has been paused (journal/bugs/storage/bug-old_disk_restored_with_its_mark.md).
+This is a limit (docs/guarantees.md): here the machine's uptime runs on, as under a hypervisor that advances it at a restore.
+Nothing in such a machine differs from one whose process was down. machine_restored_with_its_memory_and_its_uptime has the usual restore.
 A laggard that had heard of the writes would refuse its vote. This one was down, and heard nothing.
 
 Here the snapshot is taken between a crash of the node and its next start. The mark's memory is put back through a mapping that

@@ -1,4 +1,4 @@
-"""Runs the bugs' scripts: each open one as an expected failure, and the fixed ones that judge an answer. list.txt says how."""
+"""Runs the bugs' scripts: each open one and each limit as an expected failure, and the fixed ones that judge an answer. list.txt says how."""
 
 import os
 import re
@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from drills.bugs import PORTS_EACH, SCRIPTS, SECONDS_EACH, Bug, Verdict
+from drills.bugs import PORTS_EACH, SCRIPTS, SECONDS_EACH, Bug, State, Verdict
 from drills.launcher import REPOSITORY
 
 FIRST_PORT = 27100
@@ -17,7 +17,7 @@ KINDS_OF_ANSWERS = {"Lost data", "Wrong answers", "One ID, one fate", "Security"
 
 
 class Shows(Exception):
-    """The only failure that is expected of an open bug."""
+    """The only failure that is expected of an open bug, or a limit."""
 
 
 def free_gib():
@@ -42,20 +42,20 @@ def require_gone(bug):
         if verdict is Verdict.GONE:
             return
         # Once its bug is fixed, an error that a script did not foresee may be the product's.
-        if not bug.is_open:
+        if bug.state is State.FIXED:
             break
         warnings.warn(f"{bug.name} could not tell: {line}", stacklevel=1)
     pytest.fail(f"could not tell: {line}")
 
 
 def open_bugs(are_certain):
-    expected = pytest.mark.xfail(reason="open", raises=Shows, strict=are_certain)
-    chosen = [bug for bug in Bug.all() if bug.is_open and ("timing" not in bug.notes) == are_certain]
-    return [pytest.param(bug, id=bug.name, marks=expected) for bug in chosen]
+    chosen = [bug for bug in Bug.all() if bug.state is not State.FIXED and ("timing" not in bug.notes) == are_certain]
+    expected = pytest.mark.xfail(raises=Shows, strict=are_certain)
+    return [pytest.param(bug, id=bug.name, marks=expected(reason=bug.state.value)) for bug in chosen]
 
 
 def fixed_bugs():
-    fixed = [bug for bug in Bug.all() if not bug.is_open and not bug.notes & {"timing", "slow"}]
+    fixed = [bug for bug in Bug.all() if bug.state is State.FIXED and not bug.notes & {"timing", "slow"}]
     return [bug for bug in fixed if bug.kind in KINDS_OF_ANSWERS or "kept" in bug.notes]
 
 
@@ -80,6 +80,13 @@ def test_every_script_is_listed():
     assert sorted(bug.name for bug in Bug.all()) == sorted(scripts)
 
 
+def named_in(page):
+    return sorted(re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (REPOSITORY / "docs" / page).read_text()))
+
+
 def test_the_known_issues_name_the_open_bugs_and_no_others():
-    named = re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (REPOSITORY / "docs/known-issues.md").read_text())
-    assert sorted(named) == sorted(bug.name for bug in Bug.all() if bug.is_open)
+    assert named_in("known-issues.md") == sorted(bug.name for bug in Bug.all() if bug.state is State.OPEN)
+
+
+def test_the_guarantees_name_the_limits_and_no_others():
+    assert named_in("guarantees.md") == sorted(bug.name for bug in Bug.all() if bug.state is State.LIMIT)
