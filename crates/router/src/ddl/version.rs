@@ -24,7 +24,10 @@ const LINK_PAUSE: Duration = Duration::from_millis(20);
 impl Operation {
     /// `finalizeUpgrade`.
     pub async fn finalize_upgrade(&mut self, version: u64) -> Result<()> {
-        perform!(self, async { Ddl::of(&self.worker).finalize(version).await })
+        perform!(self, async {
+            Ddl::of(&self.worker).finalize(version).await?;
+            self.worker.note_that_untold_groups_are_listed().await
+        })
     }
 
     /// `clusterVersion`.
@@ -109,7 +112,10 @@ impl Ddl {
         let version = self.config().newest_format;
         for group in [GroupId::CATALOG, first] {
             match self.check_members(group, version).await {
-                Err(older_build) if older_build.code == Code::IllegalOperation => return Ok(()),
+                // With no record, the older build would take the cluster for one of the format before its own.
+                Err(older_build) if older_build.code == Code::IllegalOperation => {
+                    return self.record_version(OLDEST_FORMAT).await;
+                }
                 checked => checked?,
             };
         }

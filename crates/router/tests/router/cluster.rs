@@ -198,6 +198,20 @@ impl Cluster {
         self.groups[&id].store.clone()
     }
 
+    /// Changes a document of the catalog, to make it as an earlier format left it.
+    pub(crate) fn change_catalog(&mut self, collection: waybill_catalog::SystemCollection, change: Change) {
+        let write = Write {
+            collection: collection.route().reference(GroupId::CATALOG),
+            scope: WriteScope::Alone { id: crate::client::id(9), floor: Timestamp::ZERO },
+            statements: vec![Statement { number: 0, change }],
+            ordered: true,
+            unvalidated: false,
+            may_use_reserve: false,
+            posted: Vec::new(),
+        };
+        self.deliver_again(GroupId::CATALOG, write.into());
+    }
+
     /// Stores a row as an earlier format left it. The primary must not have that key in memory.
     pub(crate) fn put_record(&mut self, id: GroupId, key: &[u8], value: &[u8]) {
         let mut batch = waybill_storage::Batch::default();

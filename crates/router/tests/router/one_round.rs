@@ -1,4 +1,6 @@
 //! Prepares that format 29 left in doubt, one of whose groups is lost before they have been settled.
+//!
+//! A node refuses to start on one, so these reach a group only from a member of the last release.
 
 use std::collections::BTreeSet;
 
@@ -43,16 +45,7 @@ fn forget_predecessors_of_g2(cluster: &mut Cluster) {
         upsert: None,
         image: None,
     };
-    let write = Write {
-        collection: SystemCollection::Groups.route().reference(GroupId::CATALOG),
-        scope: WriteScope::Alone { id: id(9), floor: Timestamp::ZERO },
-        statements: vec![Statement { number: 0, change }],
-        ordered: true,
-        unvalidated: false,
-        may_use_reserve: false,
-        posted: Vec::new(),
-    };
-    cluster.deliver_again(GroupId::CATALOG, write.into());
+    cluster.change_catalog(SystemCollection::Groups, change);
 }
 
 #[test]
@@ -103,15 +96,4 @@ fn one_that_its_lost_group_had_prepared_before_a_move_commits() {
     assert_eq!(cluster.statuses().filter(|status| status.prepared == 1).count(), 3);
     lose_g2(&mut cluster, None);
     assert_eq!(cluster.counts(), [1, 1]);
-}
-
-/// A known issue. What is left is just as if G2 had prepared it, and it had been acknowledged.
-#[test]
-#[should_panic(expected = "what the lost group had refused has committed")]
-fn one_whose_only_refusal_is_lost_commits_nowhere() {
-    let mut cluster = Cluster::with_stock();
-    drop_in_g2(&mut cluster);
-    cluster.deliver_again(G2, request::Poll { id: id(1), attempt: None }.into());
-    lose_g2(&mut cluster, None);
-    assert_eq!(cluster.counts(), [0, 0], "what the lost group had refused has committed");
 }

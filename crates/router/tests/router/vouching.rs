@@ -1,8 +1,9 @@
 //! Old disks that have been vouched for, and that lack a change of definition or a move.
 
 use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::SystemCollection;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Timestamp, Transfer};
+use waybill_protocol::{Change, GroupId, NEWEST_FORMAT, Request, Target, Timestamp, Transfer, encode};
 use waybill_router::*;
 
 use crate::client::*;
@@ -427,6 +428,56 @@ fn a_forgotten_group_is_missed_though_no_range_names_it() {
             }
         });
         (0..3).for_each(|router| cluster.restart_router(router));
+        assert_eq!(status_or_code(&mut cluster, 1, id(1)), expected);
+    }
+}
+
+/// Its catalog does not say that it began after format 30.
+fn begun_in_format_30() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    let target = Target { query: query(rawdoc! { "_id": "routersRegister" }), only: None };
+    let update = bytes(rawdoc! { "u": { "$set": { "count": 0_i64 } } });
+    let change = Change::Update { target, update, upsert: None, image: None };
+    cluster.change_catalog(SystemCollection::Counters, change);
+    cluster
+}
+
+fn finalize(cluster: &mut Cluster) {
+    cluster.run(0, async |it| it.begin().await?.finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
+}
+
+/// The catalog forgets whatever happens in `change`, and so does every router.
+fn forget_everywhere(cluster: &mut Cluster, change: impl FnOnce(&mut Cluster)) {
+    forgetting(cluster, CATALOG, change);
+    (0..3).for_each(|router| cluster.restart_router(router));
+}
+
+#[test]
+fn a_group_that_format_30_added_is_doubted_though_nothing_names_it() {
+    for is_finalised_before_the_vouching in [false, true] {
+        let mut cluster = begun_in_format_30();
+        forget_everywhere(&mut cluster, |cluster| {
+            cluster.add_group(3);
+            cluster.pass(500);
+            [G0, G1, G2]
+                .into_iter()
+                .for_each(|group| cluster.put_record(group, b"gk", &encode(&[G0, G1, G2][..].to_vec())));
+            is_finalised_before_the_vouching.then(|| finalize(cluster));
+        });
+        assert_eq!(status_or_code(&mut cluster, 1, id(1)), Err(Code::OutcomeUnknown));
+        finalize(&mut cluster);
+        assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown), "finalising proves nothing now");
+        cluster.run(0, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+        assert_eq!(status_or_code(&mut cluster, 1, id(2)), Ok(Status::Aborted));
+    }
+}
+
+#[test]
+fn a_catalog_that_remembers_finalising_has_every_group_that_format_30_added() {
+    for (is_added, expected) in [(true, Err(Code::OutcomeUnknown)), (false, Ok(Status::Aborted))] {
+        let mut cluster = begun_in_format_30();
+        finalize(&mut cluster);
+        forget_everywhere(&mut cluster, |cluster| _ = is_added.then(|| cluster.add_group(3)));
         assert_eq!(status_or_code(&mut cluster, 1, id(1)), expected);
     }
 }

@@ -20,11 +20,12 @@ pub(crate) fn raise(store: &dyn Store, log: &mut Log, required_format: u32, at_l
         let message = format!("a primary has not marked its directory with format {at_least}; repeat this");
         return Err(Error::new(Code::IllegalOperation, message).into());
     }
-    let known = of_group(log.view(store))?;
-    if at_least > known {
-        log.put_record(keys::VERSION, &at_least);
+    // Even the oldest version is stored, or the older build would take the group for one of the format before its own.
+    let version = of_group(log.view(store))?.max(at_least);
+    if log.view(store).record(keys::VERSION)? != Some(version) {
+        log.put_record(keys::VERSION, &version);
     }
-    Ok(known.max(at_least))
+    Ok(version)
 }
 
 /// Counts one more, if the gate is open.

@@ -176,6 +176,15 @@ fn a_primary_logs_only_a_version_that_it_is_marked_with() {
 }
 
 #[test]
+fn a_new_group_stores_its_version_for_the_older_build_to_find() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.call(request::RaiseVersion(0)).unwrap();
+    primary.pass(100);
+    let stored = waybill_storage::Store::get(&primary.store, waybill_storage::Table::Records, b"V").unwrap();
+    assert_eq!(stored, Some(encode(&OLDEST_FORMAT)));
+}
+
+#[test]
 fn prepare_unique_is_not_acknowledged_while_a_key_that_it_never_checked_may_commit() {
     let mut primary = Primary::new(ShardConfig::default());
     let built = primary.add_index(rawdoc! { "key": { "a": 1 } });

@@ -4,8 +4,8 @@
 //! it. Here packets may pass each other, so each says what its sender requires.
 
 use bson::rawdoc;
-use waybill_protocol::{LinkId, NodeMessage, OLDEST_FORMAT, RouterMessage};
-use waybill_storage::{Scan, Store, Table};
+use waybill_protocol::{LinkId, NodeMessage, OLDEST_FORMAT, RouterMessage, decode};
+use waybill_storage::{Store, Table};
 
 use super::links::Packet;
 use super::{Death, Event, Machine, NodeHost, World};
@@ -33,10 +33,9 @@ impl NodeHost {
     }
 
     pub(super) fn check_mark(&self) -> Result<(), Violation> {
-        let row = Scan { table: Table::Records, start: b"V", end: b"W", reverse: false, one_document: false };
-        let has_version = self.store().is_some_and(|store| store.rows().scan(row).advance().unwrap_or(false));
-        let is_marked = self.formats().required == NEXT_FORMAT;
-        ensure!(is_marked || !has_version, Promise::Upgrade, "{} stores the version unmarked", self.name());
+        let row = self.store().and_then(|store| store.rows().get(Table::Records, b"V").ok().flatten());
+        let stored = row.map_or(0, |row| decode::<u32>(&row).expect("the group's version decodes"));
+        ensure!(stored <= self.formats().required, Promise::Upgrade, "{} stores the version unmarked", self.name());
         Ok(())
     }
 }

@@ -46,9 +46,14 @@ pub(crate) struct Witness {
 }
 
 impl Coordinator {
-    /// For a cluster that has no group yet, and that no router of format 30 can join.
+    /// For a catalog that lists no group yet. One that has been vouched for may only have forgotten them, and format 30's routers too.
     pub(crate) async fn note_that_all_routers_register(&self) -> Result<(), Cause> {
-        self.increment_counter(ALL_REGISTER).await
+        if self.may_catalog_have_forgotten() { Ok(()) } else { self.increment_counter(ALL_REGISTER).await }
+    }
+
+    /// Whether no router of format 30 has ever served this cluster.
+    pub(super) async fn began_after_format_30(&self) -> Result<bool, Cause> {
+        Ok(self.read_counter(ALL_REGISTER).await? > 0)
     }
 
     /// Call it once the claim replicas have let the number commit, and then `check_registered`.
@@ -106,7 +111,7 @@ impl Coordinator {
     pub(in crate::commit) async fn find_silent_witness(&self) -> Result<bool, Cause> {
         let behind = rawdoc! { "witness": { "$lt": self.epochs().current().stored() } };
         Ok(Rule::HearEveryRouter.holds()
-            && (self.read_counter(ALL_REGISTER).await? == 0
+            && (!self.began_after_format_30().await?
                 || !self.read_catalog_page(LossWatermarks, behind, 1).await?.is_empty()))
     }
 
