@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
@@ -18,7 +18,7 @@ pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
-pub(crate) const UNKNOWN_FIELD: i32 = 40415;
+const UNKNOWN_FIELD: i32 = 40415;
 pub(crate) const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -150,21 +150,13 @@ impl Definition {
     }
 
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
+        let mut command = self.creation();
         if let Some(keeps) = self.keeps_meta_order
             && client.is_waybill()?
         {
-            let mut command = self.creation();
             command.append(MetaField::KEEP_ORDER, keeps);
-            match client.change(&self.database, &command) {
-                // From 0.3.0, which can only keep the order.
-                Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => ensure!(
-                    keeps,
-                    "a time series cannot sort its metaField until the target has been upgraded, and that is finalised"
-                ),
-                outcome => return outcome,
-            }
         }
-        client.change(&self.database, &self.creation())
+        client.change(&self.database, &command)
     }
 
     /// A time series begins with one, which may since have been dropped, or replaced.
@@ -187,15 +179,12 @@ impl Definition {
         client.change(&self.database, &command)
     }
 
-    /// As `create_as_it_was`, in one step over another view. False if the router is of 0.3.0, and cannot.
-    pub(crate) fn try_replace_view(&self, client: &mut Client) -> Result<bool> {
+    /// As `create_as_it_was`, in one step over another view.
+    pub(crate) fn replace_view(&self, client: &mut Client) -> Result<()> {
         let mut command = self.creation();
         command.append(cstr!("checkNesting"), false);
         command.append(cstr!("replaceView"), true);
-        match client.change(&self.database, &command) {
-            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
+        client.change(&self.database, &command)
     }
 
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {
@@ -305,12 +294,9 @@ impl Definition {
         self.rename_with(client, to, doc! {"dropTarget": replaces})
     }
 
-    /// As `rename`, but it replaces only what has been closed. A router of 0.3.0 cannot see to that.
+    /// As `rename`, but it replaces only what has been closed.
     pub(crate) fn rename_over_closed(&self, client: &mut Client, to: &Self) -> Result<()> {
-        match self.rename_with(client, to, doc! {"dropTarget": true, "onlyIfClosed": true}) {
-            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.rename(client, to, true),
-            outcome => outcome,
-        }
+        self.rename_with(client, to, doc! {"dropTarget": true, "onlyIfClosed": true})
     }
 
     fn rename_with(&self, client: &mut Client, to: &Self, options: Document) -> Result<()> {
@@ -367,10 +353,7 @@ impl Definition {
             return self.drop(client);
         }
         // An application may have made it a collection since.
-        match change(client, &self.database, doc! {"drop": &self.name, "onlyIfView": true}) {
-            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.drop(client),
-            outcome => outcome,
-        }
+        change(client, &self.database, doc! {"drop": &self.name, "onlyIfView": true})
     }
 
     /// As `drop`, but even without a permit, a late copy spares a later collection of the name. That takes MongoDB 6.
@@ -389,13 +372,10 @@ impl Definition {
         }
     }
 
-    /// Only a view, or a collection that has been closed. A router of 0.3.0 cannot see to that.
+    /// Only a view, or a collection that has been closed.
     pub(crate) fn drop_unless_open(&self, client: &mut Client) -> Result<()> {
         self.drop_if_view(client)?;
-        match change(client, &self.database, doc! {"drop": &self.name, "onlyIfClosed": true}) {
-            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => self.drop(client),
-            outcome => outcome,
-        }
+        change(client, &self.database, doc! {"drop": &self.name, "onlyIfClosed": true})
     }
 
     pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {

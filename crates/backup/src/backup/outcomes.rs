@@ -3,15 +3,13 @@
 use anyhow::Result;
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
-use waybill_document::Code;
 
 use super::checksums::Sums;
 use super::folder::Folder;
 use super::manifest::{DataFile, Manifest};
 use super::snapshot::cluster_id;
 use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client, code_of};
-use crate::definition::UNKNOWN_FIELD;
+use crate::client::{ADMIN, Batch, Client};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
@@ -36,8 +34,6 @@ enum Sent {
     Certain,
     /// Those that are certain, but only so that they are not marked.
     Spared,
-    /// The same for a router of format 30, which spares only what is certain. `Spared` replaces them.
-    SparedAsCertain,
     /// All but the marks of erasure. Those that are certain are only spared.
     Unmarked,
     OnlyMarks,
@@ -65,20 +61,10 @@ impl Outcomes<'_> {
     }
 
     /// Follows `restore`. Makes the outcome unknown of whatever has committed in the cluster and is not whole in the backup.
-    pub(super) fn mark_erased(self, client: &mut Client, is_partial: bool) -> Result<()> {
+    pub(super) fn mark_erased(self, client: &mut Client) -> Result<()> {
         self.send(client, Sent::OnlyMarks)?;
-        let mark = |client: &mut Client| page_through(client, &rawdoc! {"markErasedOutcomes": self.name()});
-        if !is_partial || !self.are_of_this_cluster(client)? {
-            return mark(client);
-        }
-        // A router that would not heed `spared` refuses this field.
-        match page_through(client, &rawdoc! {"markErasedOutcomes": self.name(), "inPart": false}) {
-            Err(error) if code_of(&error) == Some(UNKNOWN_FIELD) => {
-                let marked = self.send(client, Sent::SparedAsCertain).and_then(|()| mark(client));
-                marked.and(self.send(client, Sent::Spared))
-            }
-            outcome => outcome,
-        }
+        // A router of 0.3.0 would mark the wrong ones, and refuses this field.
+        page_through(client, &rawdoc! {"markErasedOutcomes": self.name(), "inPart": false})
     }
 
     /// Once all of the backup is in place, its commits are whole again, whatever restores since its time had made of them.
@@ -89,11 +75,7 @@ impl Outcomes<'_> {
         } else {
             Timestamp { time: 0, increment: 0 }
         };
-        match page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name(), "since": since}) {
-            // A router of format 30 makes no mark that could be taken back.
-            Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => Ok(()),
-            outcome => outcome,
-        }
+        page_through(client, &rawdoc! {"unmarkErasedOutcomes": self.name(), "since": since})
     }
 
     /// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
@@ -139,7 +121,7 @@ impl Outcomes<'_> {
                 Sent::All => true,
                 Sent::AllInDoubt | Sent::Unmarked => !outcome.contains_key(ERASED_BY),
                 Sent::OnlyMarks => outcome.contains_key(ERASED_BY),
-                Sent::Certain | Sent::Spared | Sent::SparedAsCertain => is_certain,
+                Sent::Certain | Sent::Spared => is_certain,
             };
             // The cluster that had the loss knows which outcomes that has put in doubt.
             if !is_wanted || are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) {
@@ -153,7 +135,7 @@ impl Outcomes<'_> {
             if !matches!(sent, Sent::All | Sent::Certain | Sent::OnlyMarks) && is_certain {
                 // Under an `_id` of its own, lest it replace what a whole restore has made certain.
                 outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
-                outcome.insert("certain", sent == Sent::SparedAsCertain);
+                outcome.insert("certain", false);
                 outcome.insert("spared", sent != Sent::AllInDoubt);
             }
             Ok(Some(RawDocumentBuf::try_from(&outcome)?))

@@ -17,8 +17,8 @@ use waybill_protocol::GroupId;
 use waybill_server::{GroupName, NODE_PORT, STARTER_VARIABLE, Settings, close_to_others};
 
 use super::layout::{Kind, Layout, Process};
+use super::sizing;
 use super::status::ProcessStatus;
-use super::{register, sizing};
 
 /// Time for a node to hand over and flush.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -183,20 +183,9 @@ pub(crate) fn stop(layout: &Layout, processes: &[Process]) -> anyhow::Result<()>
 /// Like `stop`, but a router first sees its clients off.
 pub(crate) fn drain(layout: &Layout, process: &Process) -> anyhow::Result<()> {
     let saved = Settings::from_table(layout.settings.clone())?.drain_s;
-    let drain_time = Duration::from_secs(live_drain_s(layout, process).unwrap_or(saved));
+    let live = process.group().is_none().then(|| ProcessStatus::ask(layout, process.clone()).drain_s()).flatten();
+    let drain_time = Duration::from_secs(live.unwrap_or(saved));
     end(layout, std::slice::from_ref(process), Signal::TERM, STOP_TIME_MAX + drain_time)
-}
-
-fn live_drain_s(layout: &Layout, process: &Process) -> Option<u64> {
-    let Kind::Router { port } = process.kind else { return None };
-    let status = ProcessStatus::ask(layout, process.clone());
-    if status.drain_s().is_some() || !status.is_healthy() || status.is_cut_off() {
-        return status.drain_s();
-    }
-    // A router of 0.3.0 tells only a client.
-    let listed = register::run(&mut register::connect(layout, port).ok()?, bson::doc! { "listSettings": 1 }).ok()?;
-    let mut settings = listed.get_array("settings").ok()?.iter().filter_map(bson::Bson::as_document);
-    settings.find(|it| matches!(it.get_str("name"), Ok("drain_s")))?.get_i64("value").ok()?.try_into().ok()
 }
 
 fn end(layout: &Layout, processes: &[Process], request: Signal, patience: Duration) -> anyhow::Result<()> {

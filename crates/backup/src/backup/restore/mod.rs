@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bson::rawdoc;
 
 use self::plan::Plan;
 use self::publishing::publish;
@@ -28,7 +29,7 @@ use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
 use super::rehearsal::rehearse;
 use super::share::Share;
-use crate::client::{Client, Target};
+use crate::client::{ADMIN, Client, Target};
 use crate::local_path::check_local;
 use crate::problems::Problems;
 use crate::progress::{Progress, positive};
@@ -157,6 +158,7 @@ impl RestoreArgs {
             return Ok(());
         }
         let deployment = self.target.connect_patiently()?;
+        check_release(&mut Client::new(&deployment, 0)?)?;
         if !self.lost_group.is_empty() {
             let (goes_by_name, progress) = (!self.collection.is_empty(), Progress::new(0, self.mib_per_s));
             return Repair {
@@ -190,4 +192,15 @@ impl RestoreArgs {
         println!("Restored {summary}");
         Ok(())
     }
+}
+
+/// A router of 0.3.0 can call a transaction that a restore has erased `committed`. Its commands tell it from later builds, some of which
+/// give the same version.
+fn check_release(client: &mut Client) -> Result<()> {
+    let listed = client.run(ADMIN, &rawdoc! {"listCommands": 1})?;
+    ensure!(
+        listed.get_document("commands")?.get("unmarkErasedOutcomes")?.is_some(),
+        "a restore needs routers of Waybill 0.4.0 or later, and nothing was changed; upgrade the cluster first"
+    );
+    Ok(())
 }

@@ -103,9 +103,7 @@ impl<'a> Publishing<'a> {
         // An application has made it between the listing and the closing.
         let is_new = |it: &&Definition| !it.is_placeholder() && before.get(it).is_none_or(|was| was.uuid != it.uuid);
         if replaces && (has_arrears || displaced.iter().any(is_unmarked) || closed.iter().any(is_new)) {
-            outcomes
-                .mark_erased(self.client, !self.plan.args.collection.is_empty())
-                .context("cannot mark the transactions that the restore erases")?;
+            outcomes.mark_erased(self.client).context("cannot mark the transactions that the restore erases")?;
         }
         for part in self.plan.parts(&run).take(self.opened).filter(|_| has_arrears) {
             before.awaiting_expiry(&part.real).map_or(Ok(()), |it| it.start_expiry(self.client))?;
@@ -115,9 +113,8 @@ impl<'a> Publishing<'a> {
         progress.note_opening(self.client, self.plan.manifest.timestamp(), &closed)?;
         for view in &views {
             if replaces {
-                if let Some(old) = before.get(view).filter(|old| old.is_view())
-                    && (view.try_replace_view(self.client)? || old.try_redefine_view(self.client, view)?)
-                {
+                if before.get(view).is_some_and(|old| old.is_view()) {
+                    view.replace_view(self.client)?;
                     continue;
                 }
                 view.drop_unless_open(self.client)?;
