@@ -24,7 +24,7 @@ pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs
 pub use http::{CLUSTER_HEADER, CONSENT_HEADER};
 pub use interrupts::avoid_disk_interrupts;
 pub use net::tls::client_config;
-pub use node::{NodeState, NodeStatus, check_restart};
+pub use node::{NodeState, NodeStatus, check_restart, check_settled};
 pub use private::close_to_others;
 pub use router::RouterStatus;
 pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password};

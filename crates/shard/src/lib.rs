@@ -46,4 +46,4 @@ pub use serve::drafter::Drafter;
 pub use serve::hot::HotDocument;
 pub use shard::Shard;
 pub use shard::successor::Successor;
-pub use txn::record::count_prepared;
+pub use txn::record::{count_one_round_prepares, count_prepared};

@@ -1,8 +1,10 @@
 //! How a prepared transaction, and then its outcome, is stored.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{Attempt, FirstWrite, GroupId, ParticipantList, Receipt, Timestamp, TransactionId};
-use waybill_storage::{Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
 use crate::base::keys::{self, DocumentKey};
@@ -102,6 +104,40 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
         prepared += usize::from(!matches!(stage, Stage::Committed(_)));
     }
     Ok(prepared)
+}
+
+/// How many undecided prepares of format 29 that commit in one round a store will hold, once it has taken these log entries.
+pub fn count_one_round_prepares<'a>(
+    store: &dyn Store,
+    entries: impl Iterator<Item = &'a [u8]>,
+) -> Result<usize, StoreError> {
+    let mut held = BTreeSet::<Vec<u8>>::new();
+    let note = |held: &mut BTreeSet<_>, key: &[u8], row: &[u8]| {
+        let (list, _, stage): (StoredParticipantList, Timestamp, Stage<(), ()>) = decode_row(row)?;
+        match list.needs_precommitting || matches!(stage, Stage::Committed(_)) {
+            true => held.remove(key),
+            false => held.insert(key.to_vec()),
+        };
+        Ok::<_, StoreError>(())
+    };
+    let first = first_key(&Marks::load(store)?);
+    let mut rows = rows_from(store, &first);
+    while rows.advance()? {
+        note(&mut held, rows.key(), rows.value())?;
+    }
+    for mutation in entries.flat_map(Batch::mutations) {
+        match mutation? {
+            Mutation::Put { table: Table::Records, key, value } if (&first[..]..keys::PREPARED_END).contains(&key) => {
+                note(&mut held, key, value)?;
+            }
+            Mutation::Delete { table: Table::Records, key } => _ = held.remove(key),
+            Mutation::DeleteRange { table: Table::Records, start, end } => {
+                held.retain(|key| !(start..end).contains(&&key[..]));
+            }
+            _ => {}
+        }
+    }
+    Ok(held.len())
 }
 
 /// What a row holds, unless its transaction has been decided.

@@ -96,6 +96,10 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let is_new = !Layout::exists(&args.dir);
     let _claim = is_new.then(|| claim_port(args.port.unwrap_or(DEFAULT_PORT))).transpose()?;
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
+    // A node that started would mark its directory, and then the build that wrote it could not run beside one that is refused.
+    for node in layout.processes().iter().filter(|it| it.group().is_some() && launch::pid(&layout, it).is_none()) {
+        waybill_server::check_settled(&layout.data_dir(node)).context("refusing to start any process")?;
+    }
     let had_auth = layout.is_on("auth");
     layout.zones |= args.zones;
     if layout.change_settings(&args.settings)? {
