@@ -1,4 +1,4 @@
-"""Records format_29/after_a_loss/, a second cluster that test_format_29.py opens. Run it as record_format_29.py is run.
+"""Records format_29/after_a_loss/, a second cluster that test_stored_formats.py opens. Run it as record_format.py is run.
 
 The loss of g1 has been accepted. Every process is killed while a commit is half written, and claim replicas are moving to g3.
 """
@@ -12,9 +12,9 @@ import time
 from pathlib import Path
 
 from harness import Cluster, shard, transaction_id
-from record_format_29 import FIXTURE, in_background, keys_in, park, save
+from record_format import fixture_of, in_background, keys_in, park, save
 
-AFTER_A_LOSS = FIXTURE / "after_a_loss"
+AFTER_A_LOSS = fixture_of(29) / "after_a_loss"
 PORT_AFTER_A_LOSS = 10029
 
 

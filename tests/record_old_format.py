@@ -17,7 +17,7 @@ from pathlib import Path
 
 import bson
 from harness import WAYBILL, Cluster, free_ports, ids_by_group, locate, shard, status, transaction_id
-from record_format_29 import ADMIN, contents, flush, without_diagnostics
+from record_format import ADMIN, contents, flush, without_diagnostics
 
 USERS = ["clerk", "leaver"]
 

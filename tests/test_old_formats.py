@@ -13,7 +13,7 @@ from unittest import mock
 import bson
 import pytest
 from harness import Cluster, fails, status
-from record_format_29 import ADMIN, contents
+from record_format import ADMIN, contents
 from record_old_format import login
 from test_tls import waybill
 

@@ -1,14 +1,19 @@
-"""Records format_29/, the cluster that test_format_29.py opens, with the release that wrote that format (f7cc7526).
+"""Records format_N/, a cluster that test_stored_formats.py opens, with the release that wrote that format.
 
-    WAYBILL=PATH_TO_THAT_RELEASE .venv/bin/python tests/record_format_29.py
+    WAYBILL=PATH_TO_THAT_RELEASE .venv/bin/python tests/record_format.py N
 
-Part of the data is in the stores and part only in the logs. Every process is killed with two commits and two moves under way.
+Format 29 is of f7cc7526, 30 of e52a04ea, and 31 of 6f5f76c9. Part of the data is in the stores and part only in the logs. Every process
+is killed with two commits and two moves under way. From 30 on there are more kinds of collection and index, a backup and an archive.
 """
 
+import copy
 import datetime
 import os
 import random
+import re
 import signal
+import subprocess
+import sys
 import tarfile
 import tempfile
 import threading
@@ -16,27 +21,50 @@ from pathlib import Path
 
 import bson
 from bson import Decimal128, Int64, MaxKey
-from harness import Cluster, eventually, shard, transaction_id
+from harness import WAYBILL, Cluster, eventually, shard, transaction_id
 
-FIXTURE = Path(__file__).parent / "format_29"
-# The catalog stores the nodes' addresses, and they follow from the port.
-PORT = 19029
+# Each format's. The catalog stores the nodes' addresses, and they follow from the port.
+PORTS = {29: 19029, 30: 19040, 31: 19050}
 ADMIN = {"username": "admin", "password": "admin-of-29"}
 CLERK = {"username": "clerk", "password": "clerk-of-29", "authSource": "freight"}
+PORTER = {"username": "porter", "password": "porter-of-30", "authSource": "freight"}
 UPPER = {"min": {"site": 5}, "max": {"site": MaxKey()}}
 RETRIED = {"update": "accounts", "updates": [{"q": {"_id": 100}, "u": {"$inc": {"cents": 1}}}], "txnNumber": Int64(1)}
+OSLO = {"type": "Point", "coordinates": [10.75, 59.91]}
+# Each needs an index, or the order of a capped collection.
+SEARCHES = {
+    "words": ("notes", {"filter": {"$text": {"$search": "orange"}}, "sort": [("_id", 1)]}),
+    "nearest": ("depots", {"filter": {"place": {"$near": {"$geometry": OSLO, "$maxDistance": 200_000}}}}),
+    "on the map": ("depots", {"filter": {"grid": {"$near": [3.2, 3.1]}}, "limit": 5}),
+    "any field": ("depots", {"filter": {"traits.cranes": 2}, "hint": "traits.$**_1", "sort": [("_id", 1)]}),
+    "hashed": ("depots", {"filter": {"code": "D-7"}, "hint": "code_hashed"}),
+    "collated": ("crews", {"filter": {"name": {"$gte": "ÅSA"}}, "hint": "name_1", "sort": [("name", 1)]}),
+    "as inserted": ("scans", {"filter": {}}),
+    "one sensor": ("readings", {"filter": {"sensor": {"site": "oslo", "bay": 1}}, "sort": [("at", 1)]}),
+}
+
+
+def fixture_of(format_):
+    return Path(__file__).parent / f"format_{format_}"
 
 
 def contents(db):
     """Each collection's options, indexes and documents."""
+
+    def indexes(listed):
+        found = [] if listed["type"] == "view" else db[listed["name"]].list_indexes()
+        # Only format 30 lists that of a time series.
+        return sorted((it for it in found if it["name"] != "_id_" or "timeseries" not in listed["options"]), key=lambda it: it["name"])
+
     return {
-        listed["name"]: {
-            "options": listed["options"],
-            "indexes": [] if listed["type"] == "view" else sorted(db[listed["name"]].list_indexes(), key=lambda it: it["name"]),
-            "documents": list(db[listed["name"]].find(sort=[("_id", 1)])),
-        }
-        for listed in db.list_collections()
+        it["name"]: {"options": it["options"], "indexes": indexes(it), "documents": list(db[it["name"]].find(sort=[("_id", 1)]))}
+        for it in db.list_collections()
+        if not it["name"].startswith("system.")
     }
+
+
+def search(db):
+    return {name: [it["_id"] for it in db[collection].find(**options)] for name, (collection, options) in SEARCHES.items()}
 
 
 def fill(client):
@@ -74,6 +102,38 @@ def fill(client):
     db.dropped.drop()
 
 
+def fill_with_later_kinds(db):
+    db.command("createRole", "scanner", privileges=[{"resource": {"db": "freight", "collection": "scans"}, "actions": ["find"]}], roles=[])
+    db.command("createUser", PORTER["username"], pwd=PORTER["password"], roles=["scanner"])
+    shard(db.notes).create_index([("text", "text")])
+    db.notes.insert_many({"_id": key, "text": ["crates of oranges", "chests of tea", "orange paint"][key % 3]} for key in range(30))
+    for key in ("place", "2dsphere"), ("grid", "2d"), ("traits.$**", 1), ("code", "hashed"):
+        db.depots.create_index([key])
+    for key in range(30):
+        place = {"type": "Point", "coordinates": [10 + key / 5, 59 + key / 9]}
+        db.depots.insert_one({"_id": key, "place": place, "grid": [key % 6, key // 6], "traits": {"cranes": key % 4}, "code": f"D-{key}"})
+    db.create_collection("crews", collation={"locale": "sv", "strength": 2}).create_index("name", unique=True)
+    db.crews.insert_many({"_id": key, "name": name} for key, name in enumerate(["Örjan", "Zelda", "åsa", "Anna", "Ärla"]))
+    db.create_collection("scans", capped=True, size=1 << 20, max=20).insert_many({"_id": key * 7 % 31} for key in range(31))
+    db.create_collection("readings", timeseries={"timeField": "at", "metaField": "sensor"})
+    noon = datetime.datetime(2027, 1, 1, 12, tzinfo=datetime.UTC)
+    db.readings.insert_many({"_id": key, "at": noon.replace(minute=key), "sensor": {"site": "oslo", "bay": key % 2}} for key in range(20))
+
+
+def tool(cluster, command, *arguments):
+    """The command line of one that is run as the administrator, whose password is in WAYBILL_PASSWORD."""
+    return [WAYBILL, command, "--uri", cluster.uri.replace("//", f"//{ADMIN['username']}@"), *map(str, arguments)]
+
+
+def await_archived(client, archive):
+    def latest():
+        listed = subprocess.run([WAYBILL, "restore", "--from", archive, "--list-times"], capture_output=True, text=True, check=False)
+        return max((int(seconds) for seconds in re.findall(r" to (\d+),\d+", listed.stdout)), default=0)
+
+    now = client.admin.command("ping")["operationTime"].time
+    eventually(lambda: latest() > now, "the archive has the present")
+
+
 def flush(cluster):
     """Makes each log outgrow its retention, which has the store flushed."""
     db = cluster.router(0, **ADMIN).ballast
@@ -107,7 +167,8 @@ def park(router, point, call, *arguments, **options):
     eventually(lambda: router.admin.command("serverStatus")["parked"][point], f"something reaches {point}")
 
 
-def leave_things_under_way(routers):
+def leave_things_under_way(routers, back_up):
+    """`back_up` is called first, while nothing is, and gives more that is to be expected."""
     db, outcomes = routers[0].freight, []
     pairs = iter(zip(*(keys_in(db.accounts, group) for group in ("g0", "g1")), strict=False))
 
@@ -125,7 +186,8 @@ def leave_things_under_way(routers):
     transfer(routers[0], "aborted").abort_transaction()
     writer = routers[0].start_session()
     db.command(RETRIED, session=writer)
-    expected = {"collections": contents(db), "outcomes": outcomes, "writer": writer.session_id, "moves": {}}
+    expected = {"collections": contents(db), "outcomes": outcomes, "writer": writer.session_id, "moves": {}} | back_up()
+    expected["backed_up"] = {"accounts": copy.deepcopy(expected["collections"]["accounts"])}
 
     for router, name, point in zip(routers, ("copying", "handed_over"), ("holdMoveCopying", "holdMoveHandedOver"), strict=True):
         (donor,) = db.command("locate", name, keys=[UPPER["min"]])["groups"]
@@ -146,32 +208,55 @@ def keys_in(collection, group):
 
 
 def main():
-    os.environ["WAYBILL_ADMIN_PASSWORD"] = ADMIN["password"]
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory), PORT)
+    format_ = int(sys.argv[1])
+    os.environ["WAYBILL_ADMIN_PASSWORD"] = os.environ["WAYBILL_PASSWORD"] = ADMIN["password"]
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryDirectory() as copies:
+        cluster, backup, archive, archiver = Cluster(Path(directory), PORTS[format_]), Path(copies, "backup"), Path(copies, "archive"), None
         settings = ["--set=auth=true", "--set=test_commands=true", "--set=cache_mib=64", "--set=log_retention_mib=1"]
+
+        def back_up():
+            subprocess.run(tool(cluster, "backup", "--out", backup), check=True)
+            await_archived(routers[0], archive)
+            archiver.terminate()
+            archiver.wait()
+            return {"searches": search(routers[0].freight)}
+
         try:
-            cluster.run("up", "--detach", "--groups", 2, "--port", PORT, *settings)
-            fill(cluster.router(0, **ADMIN))
-            flush(cluster)
+            cluster.run("up", "--detach", "--groups", 2, "--port", PORTS[format_], *settings)
             routers = [cluster.router(number, **ADMIN) for number in (0, 1)]
+            fill(routers[0])
+            if format_ >= 30:
+                fill_with_later_kinds(routers[0].freight)
+            flush(cluster)
+            if format_ >= 30:
+                archiver = subprocess.Popen(tool(cluster, "backup", "--follow", "--out", archive, "--every-s", 1))
+                await_archived(routers[0], archive)
             change(routers[0].freight)
-            expected = leave_things_under_way(routers)
+            expected = leave_things_under_way(routers, back_up if archiver else dict)
             processes = cluster.processes()
             assert sum(process.get("prepared") or 0 for process in processes if process["state"] == "primary") == 3
             for signal_ in (signal.SIGSTOP, signal.SIGKILL):
                 for process in processes:
                     os.kill(process["pid"], signal_)
         finally:
+            if archiver:
+                archiver.kill()
             cluster.run("down")
-        save(cluster, expected, FIXTURE)
+        save(cluster, expected, fixture_of(format_))
+        if archiver:
+            pack([backup, archive], fixture_of(format_) / "copies.tar.xz")
     os._exit(0)
 
 
 def save(cluster, expected, fixture):
+    fixture.mkdir(exist_ok=True)
     (fixture / "expected.bson").write_bytes(bson.encode(expected))
-    with tarfile.open(fixture / "cluster.tar.xz", "w:xz") as archive:
-        for path in [cluster.directory / "cluster.toml", *cluster.directory.glob("*-[abc]")]:
+    pack([cluster.directory / "cluster.toml", *cluster.directory.glob("*-[abc]")], fixture / "cluster.tar.xz")
+
+
+def pack(paths, target):
+    with tarfile.open(target, "w:xz") as archive:
+        for path in paths:
             archive.add(path, path.name, filter=without_diagnostics)
 
 
