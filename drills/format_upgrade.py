@@ -101,7 +101,7 @@ def under_load(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", required=True, metavar="BINARY", help="of a release with an older format, such as f7cc7526")
+    parser.add_argument("--old", required=True, metavar="BINARY", help="of a release with format 30 or 31, such as e52a04ea")
     for flag, default in {"port": 27500, "groups": 3, "rate": 500, "docs": 50_000, "kills": 4, "seed": 0}.items():
         parser.add_argument(f"--{flag}", type=int, default=default)
     args = parser.parse_args()

@@ -13,7 +13,7 @@ import os
 from pymongo.errors import DuplicateKeyError, OperationFailure
 
 from _cluster import run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 TEXT = "pallet of oranges and tea " * (9_000 if os.environ.get("CONTROL") == "1" else 90_000)
 
@@ -23,8 +23,7 @@ def finding():
         db = cluster.client().freight
         db.create_collection("goods", collation={"locale": "sv"}).create_index("names", unique=True)
         db.goods.insert_one({"_id": 1, "names": ["tea", TEXT]})
-        cluster.down()
-        cluster.launch(cluster.port, cluster.groups, cluster.settings)
+        stop_and_start(cluster)
         db = cluster.client().freight
         try:
             assert db.goods.delete_one({"_id": 1}).deleted_count == 1

@@ -13,7 +13,7 @@ import subprocess
 from _backups import IS_CONTROL, last_line, restore
 from _cluster import run
 from _streams import outcome
-from _upgrades import OLD, old_cluster
+from _upgrades import OLD, old_cluster, stop_and_start
 
 LINES = 3_000 if IS_CONTROL else 11_000
 
@@ -24,8 +24,7 @@ def finding():
         manifests.create_index("ship", partialFilterExpression={"lines.text": "peligroso"})
         manifests.insert_one({"_id": 1, "ship": 7, "lines": [{"text": f"caja {number} " + "de limones frescos " * 5} for number in range(LINES)]})
         subprocess.run([OLD, "backup", "--uri", cluster.uri, "--out", folder], check=True, capture_output=True)
-        cluster.down()
-        cluster.launch(cluster.port, cluster.groups, cluster.settings)
+        stop_and_start(cluster)
         cluster.cli("finalize")
         update = getattr(outcome(lambda: cluster.client().freight.manifests.update_one({"_id": 1}, {"$set": {"paid": True}})), "code", "ok")
         restored = restore(cluster, folder, "--drop")

@@ -10,7 +10,7 @@ Promises broken: P77, and docs/indexes.md, that a copy named `NAME.conversion` w
 Cause: `is_stray_spare` in crates/document/src/index/spec.rs knows a copy that is not unique only by the default name."""
 from _cluster import Cluster, require, run
 from _plans import HOUR, IS_CONTROL, ago, indexes, is_refused, lost_to_expiry
-from _upgrades import OLD, old_cluster
+from _upgrades import OLD, old_cluster, stop_and_start
 
 NAME = "at_1" if IS_CONTROL else "ttl"
 
@@ -26,7 +26,7 @@ def finding():
             assert is_refused(lambda: scans.database.command("collMod", "scans", index={"name": NAME, "unique": True}, maxTimeMS=50))
             require(lambda: indexes(scans)[NAME].get("unique"), "the names to be swapped")
             scans.drop_index(NAME)
-            cluster.cli("restart")
+            stop_and_start(cluster)
             cluster.cli("finalize")
         assert list(indexes(scans)) == [f"{NAME}.conversion"]
         lost = lost_to_expiry(scans)

@@ -11,7 +11,7 @@ from pymongo.errors import ExecutionTimeout
 
 from _cluster import run
 from _plans import IS_CONTROL
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 RESULTS = 10_000
 
@@ -27,7 +27,7 @@ def finding():
             return time.monotonic() - began
 
         before = merge("before")
-        cluster.cli("restart")
+        stop_and_start(cluster)
         if IS_CONTROL:
             cluster.cli("finalize")
         limit = max(5 * before, 2)

@@ -9,13 +9,14 @@ Cause: since f3d8df92, a partial restore sends the backup's commits with `certai
 A router of 0.3.0 does not know `spared`, so its `markErasedOutcomes` finds none of them in the backup.
 
 With CONTROL=1 the cluster is restarted into this build before the restore. The tool of 0.3.0 leaves the status as it is.
+Such a router can also leave `committed` on what a restore erases, so the restore must now refuse it.
 """
 from bson import Int64
 
 from _backups import IS_CONTROL, back_up, last_line, restore
 from _cluster import run
 from _losses import settled_status
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 
 def finding():
@@ -27,13 +28,15 @@ def finding():
         lsid, number = session.session_id, Int64(session._server_session.transaction_id)
         backup = back_up(cluster)
         if IS_CONTROL:
-            cluster.cli("restart")
+            stop_and_start(cluster)
         done = restore(cluster, backup, "--collection", "freight.depots", "--drop")
         if not IS_CONTROL:
-            cluster.cli("restart")
+            stop_and_start(cluster)
         status = settled_status(cluster.client(), lsid, number)
         assert freight.pallets.count_documents({}) == 1
-        return status != "committed", f"the restore exited {done.returncode} ({last_line(done)}), and a commit that the backup has is {status}"
+        is_let_through = not IS_CONTROL and "nothing was changed" not in done.stdout
+        line = f"the restore exited {done.returncode} ({last_line(done)}), and a commit that the backup has is {status}"
+        return status != "committed" or is_let_through, line
 
 
 run(finding)

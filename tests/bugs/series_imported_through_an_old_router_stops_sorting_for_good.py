@@ -14,7 +14,7 @@ import os
 
 from _backups import IS_CONTROL, last_line, waybill
 from _cluster import Cluster, run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 SENSOR = {"site": "oslo", "bay": 1}
 
@@ -26,11 +26,11 @@ def finding():
         folder = os.path.join(source.temp, "export")
         waybill("export", "--uri", source.uri, "--out", folder).check_returncode()
         if IS_CONTROL:
-            target.cli("restart")
+            stop_and_start(target)
         done = waybill("import", "--uri", target.uri, "--from", folder)
         if done.returncode != 0:
             return False, f"it was refused: {last_line(done)}"
-        target.cli("restart")
+        stop_and_start(target)
         target.cli("finalize")
         found = target.client().fleet.readings.count_documents({"sensor": SENSOR})
         return found != 1, f"the import exited 0, and the writer's filter finds {found} of its 1 measurements"

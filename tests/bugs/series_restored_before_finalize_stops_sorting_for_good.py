@@ -14,7 +14,7 @@ import os
 import subprocess
 
 from _cluster import BINARY, Cluster, run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 SENSOR = {"site": "oslo", "bay": 1}
 
@@ -28,8 +28,7 @@ def finding():
         measure(source.client().fleet.create_collection("readings", timeseries={"timeField": "at", "metaField": "sensor"}))
         backup = os.path.join(source.temp, "backup")
         subprocess.run([BINARY, "backup", "--uri", source.uri, "--out", backup], check=True, capture_output=True)
-        target.down()
-        target.launch(target.port, target.groups, target.settings)
+        stop_and_start(target)
         if os.environ.get("CONTROL"):
             target.cli("finalize")
         argv = [BINARY, "restore", "--uri", target.uri, "--from", backup]

@@ -10,14 +10,14 @@ catalog records the creation only when the provisional entry is confirmed, and t
 It needs `upgrade`."""
 from _backups import IS_CONTROL
 from _cluster import run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 DUE = ["create", "createIndexes", "insert"]
 
 
 def finding():
     with old_cluster(groups=1, cache_mib=64, drain_s=1) as cluster:
-        cluster.cli("restart")
+        stop_and_start(cluster)
         if IS_CONTROL:
             cluster.cli("finalize")
         with cluster.client(timeoutMS=30_000) as client, client.start_session() as session:

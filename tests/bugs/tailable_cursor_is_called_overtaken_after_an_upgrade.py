@@ -6,17 +6,18 @@ With CONTROL=1 the insert comes after the nodes' restart.
 Promises broken: P93 (it "fails if the cap overtakes it"), and P122.
 
 Cause: `Tail::next`, in crates/router/src/read/tail.rs, asks whether the gate is open when it meets the document. It should have been
-open when the collection was found empty: an old node's first position may be even."""
+open when the collection was found empty: an old node's first position may be even.
+No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
 import os
 
 import pymongo
 
 from _cluster import run
-from _upgrades import old_cluster
+from _upgrades import last_cluster
 
 
 def finding():
-    with old_cluster(groups=1, cache_mib=64) as cluster:
+    with last_cluster(groups=1, cache_mib=64) as cluster:
         cluster.cli("restart", *[router["name"] for router in cluster.routers()])
         freight, nodes = cluster.client().freight, [node["name"] for node in cluster.processes(kind="node")]
         logs = [freight.create_collection(f"log{number}", capped=True, size=1 << 20) for number in range(24)]

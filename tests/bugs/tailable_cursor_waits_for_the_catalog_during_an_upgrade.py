@@ -6,18 +6,19 @@ With CONTROL=1 the collections are not empty when their cursors are opened.
 Promises broken: P40 (not even the catalog's election delays a request for other groups' data), P93 and P122.
 
 Cause: `Tail::next`, in crates/router/src/read/tail.rs, asks `is_open(FIRST_POSITIONS)` if the first document's position is even, as
-half of an old node's are. Until `finalize`, that reads the catalog every time."""
+half of an old node's are. Until `finalize`, that reads the catalog every time.
+No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
 import os
 
 import pymongo
 from pymongo.errors import PyMongoError
 
 from _cluster import paused, run
-from _upgrades import old_cluster
+from _upgrades import last_cluster
 
 
 def finding():
-    with old_cluster(groups=1, cache_mib=64) as cluster:
+    with last_cluster(groups=1, cache_mib=64) as cluster:
         cluster.cli("restart", *[router["name"] for router in cluster.routers()])
         freight = pymongo.MongoClient("127.0.0.1", cluster.port, socketTimeoutMS=5000).freight
         cursors = []

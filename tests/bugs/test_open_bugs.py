@@ -29,8 +29,9 @@ def require_gone(bug):
         pytest.skip("needs root and loop devices")
     if "memory" in bug.notes and free_gib() < MEMORY_GIB:
         pytest.skip(f"needs {MEMORY_GIB} GiB of free memory")
-    if "upgrade" in bug.notes and "WAYBILL_OLD" not in os.environ:
-        pytest.skip("needs a build of the last release, in WAYBILL_OLD")
+    for note, release, variable in ("upgrade", "0.3.0", "WAYBILL_OLD"), ("rolling", "0.4.0", "WAYBILL_LAST"):
+        if note in bug.notes and variable not in os.environ:
+            pytest.skip(f"needs a build of {release}, in {variable}")
     if "alone" in bug.notes:
         pytest.skip(f"needs the machine to itself: make drill NAME=bugs ARGS={bug.name}")
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))

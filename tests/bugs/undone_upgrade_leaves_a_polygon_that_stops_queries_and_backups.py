@@ -8,7 +8,8 @@ Promise: P122. Until you finalise, "nothing is stored or sent that the older bui
 
 Cause: geometry is now charged differently, so a polygon may have about 50,000 vertices rather than 15,000. The larger limit does not wait for the cluster's version.
 
-WAYBILL_OLD names the last release. With CONTROL=1 the polygon has 5,000 vertices.
+With CONTROL=1 the polygon has 5,000 vertices.
+No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names.
 """
 import math
 import os
@@ -18,13 +19,13 @@ from pymongo.errors import OperationFailure
 
 from _cluster import run
 from _streams import IS_CONTROL, outcome
-from _upgrades import OLD, old_cluster
+from _upgrades import LAST, last_cluster
 
 VERTICES = 5_000 if IS_CONTROL else 30_000
 
 
 def finding():
-    with old_cluster(groups=1, drain_s=1) as cluster:
+    with last_cluster(groups=1, drain_s=1) as cluster:
         cluster.cli("restart")
         areas = cluster.client().freight.areas
         areas.create_index([("shape", "2dsphere")])
@@ -33,11 +34,11 @@ def finding():
             areas.insert_one({"_id": "customs area", "shape": {"type": "Polygon", "coordinates": [ring + ring[:1]]}})
         except OperationFailure as error:
             return False, f"the polygon is refused until the upgrade is finalised, with {error.code}"
-        cluster.binary = OLD
+        cluster.binary = LAST
         cluster.cli("restart")
         point = {"$geoIntersects": {"$geometry": {"type": "Point", "coordinates": [1, 1]}}}
         found = outcome(lambda: areas.count_documents({"shape": point}))
-        taken = subprocess.run([OLD, "backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup")], capture_output=True, timeout=60)
+        taken = subprocess.run([LAST, "backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup")], capture_output=True, timeout=60)
         return found != 1 or taken.returncode != 0, f"after going back, a backup exits {taken.returncode}, and a query gives: {str(found)[:60]}"
 
 

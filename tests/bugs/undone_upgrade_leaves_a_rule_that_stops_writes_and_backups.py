@@ -7,7 +7,8 @@ Promise broken: P122 (docs/upgrading.md): until `finalize`, "nothing is stored o
 
 Cause: `VersionGate::LARGE_SHAPES` is asked only for a document's index keys. A stored filter is parsed as a query, for which `polygon`, in
 crates/document/src/geo/geojson.rs, notes no `former_work`, and neither `create`, `collMod` nor `createIndexes` asks what format 30 would charge.
-It is a variation of `undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups`. 0.3.0 alone refuses both definitions. It needs `upgrade`."""
+It is a variation of `undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups`. 0.3.0 alone refuses both definitions.
+No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
 import math
 import os
 import subprocess
@@ -16,7 +17,7 @@ from pymongo.errors import OperationFailure
 
 from _backups import IS_CONTROL
 from _cluster import run
-from _upgrades import OLD, old_cluster
+from _upgrades import LAST, last_cluster
 
 VERTICES = 5_000 if IS_CONTROL else 20_000
 
@@ -32,17 +33,17 @@ def outcome(action, *arguments, **options):
 def finding():
     ring = [[10 + 5 * math.cos(math.tau * n / VERTICES), 50 + 5 * math.sin(math.tau * n / VERTICES)] for n in range(VERTICES)]
     inside = {"place": {"$geoWithin": {"$geometry": {"type": "Polygon", "coordinates": [ring + ring[:1]]}}}}
-    with old_cluster(groups=1, cache_mib=64, drain_s=1) as cluster:
+    with last_cluster(groups=1, cache_mib=64, drain_s=1) as cluster:
         cluster.cli("restart")
         with cluster.client() as client:
             made = [outcome(client.freight.create_collection, "depots", validator=inside)]
             made.append(outcome(client.freight.trucks.create_index, "plate", partialFilterExpression=inside))
-        cluster.binary = OLD
+        cluster.binary = LAST
         cluster.cli("restart")
         with cluster.client() as client:
             point = {"type": "Point", "coordinates": [10, 50]}
             inserts = [outcome(client.freight[name].insert_one, {"place": point}) for name in ("depots", "trucks")]
-        taken = subprocess.run([OLD, "backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup")], capture_output=True, timeout=60)
+        taken = subprocess.run([LAST, "backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup")], capture_output=True, timeout=60)
         line = f"the validator and the index gave {made}; after going back, inserts give {inserts}, and a backup exits {taken.returncode}"
         return inserts != ["ok", "ok"] or taken.returncode != 0, line
 

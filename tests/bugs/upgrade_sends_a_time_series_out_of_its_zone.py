@@ -12,7 +12,7 @@ import datetime
 import os
 
 from _cluster import run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 SECOND = "sensor" if os.environ.get("CONTROL") == "1" else "device"
 
@@ -33,7 +33,7 @@ def finding():
             return client.fleet.command("collStats", "readings")["shards"]["g0"]["count"]
 
         assert strays_after_writing() == 0
-        cluster.cli("restart")
+        stop_and_start(cluster)
         cluster.cli("finalize")
         strays = strays_after_writing()
         reported = client.admin.command("balancerCollectionStatus", "fleet.readings")["rangesOutOfPlace"]

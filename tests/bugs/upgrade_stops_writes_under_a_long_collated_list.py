@@ -17,7 +17,7 @@ import uuid
 from _backups import IS_CONTROL, restore
 from _cluster import run
 from _streams import outcome
-from _upgrades import OLD, old_cluster
+from _upgrades import OLD, old_cluster, stop_and_start
 
 COLLATION = {"locale": "en" if IS_CONTROL else "es"}
 
@@ -38,7 +38,7 @@ def finding():
         }
         assert all(use() for use in uses.values())
         subprocess.run([OLD, "backup", "--uri", cluster.uri, "--out", folder], capture_output=True, check=True)
-        cluster.cli("restart")
+        stop_and_start(cluster)
         failed = [name for name, use in uses.items() if isinstance(outcome(use), Exception)]
         failed += ["the backup"] * (restore(cluster, folder, "--drop").returncode != 0)
         return bool(failed), f"refused after the upgrade: {', '.join(failed) or 'nothing'}"

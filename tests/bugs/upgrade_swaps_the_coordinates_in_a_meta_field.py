@@ -11,7 +11,7 @@ import datetime
 import os
 
 from _cluster import run
-from _upgrades import old_cluster
+from _upgrades import old_cluster, stop_and_start
 
 OSLO = [10.75, 59.91]
 PLACE = dict(zip(("x", "y") if os.environ.get("CONTROL") == "1" else ("lng", "lat"), OSLO, strict=True))
@@ -25,7 +25,7 @@ def finding():
         readings.create_index([("sensor.place", "2dsphere")])
         readings.insert_one({**MEASUREMENT})
         assert readings.count_documents(IN_OSLO) == 1
-        cluster.cli("restart")
+        stop_and_start(cluster)
         readings.insert_one({**MEASUREMENT})
         upgraded = readings.count_documents(IN_OSLO)
         readings.aggregate([{"$out": "readings"}])

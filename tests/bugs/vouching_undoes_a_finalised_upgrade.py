@@ -8,6 +8,7 @@ Promise: P122, that finalising cannot be undone (docs/upgrading.md).
 Cause: `reconcile_in` (crates/router/src/ddl/vouching/mod.rs) did not look at the version.
 
 With CONTROL=1 the copies are from after `finalize`.
+No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names.
 """
 import os
 import shutil
@@ -16,13 +17,13 @@ from _cluster import poll, run
 from _disks import IS_CONTROL
 from _members import await_caught_up
 from _survivors import Survivors
-from _upgrades import old_cluster
+from _upgrades import last_cluster
 
 GROUPS = ["catalog", "g0"]
 
 
 def finding():
-    with old_cluster(groups=2, cache_mib=64) as cluster:
+    with last_cluster(groups=2, cache_mib=64) as cluster:
         cluster.cli("restart")
         if IS_CONTROL:
             cluster.cli("finalize")
