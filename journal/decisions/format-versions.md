@@ -32,6 +32,6 @@ build opened another's data. Now `golden/` has a file for each crate and each mo
 `released.txt` has the version and checksum of the last release, and only a difference from that raises the version. Builds between
 two releases share a number and may misread each other; they are not for deployment.
 
-A stored type no longer changes shape. `STORED_FORMATS` lists the formats that open in place, and `tests/test_format_29.py` opens a
+A stored type no longer changes shape. `STORED_FORMATS` lists the formats that open in place, and `tests/test_stored_formats.py` opens a
 cluster that the release of that format wrote. Rewriting every row at the first start was rejected by arithmetic: 50 GB a member does not
 fit in a minute.

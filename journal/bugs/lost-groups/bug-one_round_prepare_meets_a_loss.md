@@ -1,6 +1,6 @@
 # A prepare of format 29 met the loss of a group
 
-*2027-01-08 · lost-groups · open*
+*2027-01-08 · lost-groups · fixed*
 
 Format 29 acknowledged most commits once every group had prepared. So such a prepare [is presumed committed](../../decisions/ratify-every-commit.md#format-29) if one of its groups is lost.
 Reading showed two ways for that to go wrong, and staging them found a third. The stories are in `crates/router/tests/router/one_round.rs`.
@@ -9,7 +9,7 @@ Reading showed two ways for that to go wrong, and staging them found a third. Th
 |---|---|---|
 | A group misses the acceptance of another's loss, and comes back on its own disks | It took the successor's refusal for the lost vote, and aborted its part of an acknowledged commit | Fixed |
 | The lost group had dropped the transaction, and then given away the range that it wrote to | Half of it committed, beside a document that lacked the other half. Format 29 itself got this right | Fixed |
-| The lost group had refused it, and no other knows | It commits in the rest | Open |
+| The lost group had refused it, and no other knows | It commits in the rest | [A node refuses to start on such a prepare](bug-prepare_of_format_29_is_taken_on_unsettled.md) |
 
 ## A successor's refusal
 

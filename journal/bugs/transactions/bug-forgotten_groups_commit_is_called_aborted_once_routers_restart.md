@@ -20,6 +20,6 @@ says `aborted`. While one is missing, the answer is `OutcomeUnknown`, and names 
 
 **Cost.** A request and a row, behind the gate `KNOWN_GROUPS`. `addShard` takes one more round, and a router two for each vouching.
 
-**Left.** Nothing is stored or asked until the upgrade from 0.3.0 is finalised. A group that joined before then is missed unless it owns part of a collection that another holds.
+**Left.** Nothing is stored or asked until the upgrade from 0.3.0 is finalised. A group that joined before then is missed unless it owns part of a collection that another holds. [Both have since been fixed](bug-forgotten_groups_commit_is_called_aborted_until_finalize.md).
 
 **Tests.** The script of this name, `nothing_is_called_aborted_while_a_group_that_every_router_forgot_is_missing` and `a_forgotten_group_is_missed_though_no_range_names_it`.
