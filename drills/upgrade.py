@@ -217,7 +217,9 @@ class Upgrade:
     def start_in_vain(self, process: Process, words: str) -> None:
         log = self.cluster.directory / f"logs/{process.name}.log"
         said = log.read_text().count(words)
-        self.operate(self.old, "start", process.name)
+        # `start` fails if the process exits at once. The log must give the reason either way.
+        with contextlib.suppress(ClusterError):
+            self.operate(self.old, "start", process.name)
         wait_for(lambda: log.read_text().count(words) > said, f"the old build of {process.name} to say {words!r}", 30)
         require((refused := self.cluster.process(process.name)).state not in ("primary", "backup"), f"{process.name} has joined")
         self.cluster.kill(refused)
