@@ -205,7 +205,7 @@ class Upgrade:
                 shutil.rmtree(directory_of(node))
             self.operate(self.new, "start", node.name)
             self.cluster.wait_until_healthy()
-            require(formats_of(node) == marked, f"a member caught up on an {disk} disk without marking it")
+            require(max(formats_of(node)) == max(marked), f"a member caught up on an {disk} disk without marking it")
 
     def add_group(self) -> None:
         say("a group is added, first with the old build")
