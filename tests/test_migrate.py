@@ -2,13 +2,15 @@
 
 import contextlib
 import datetime
+import itertools
 import random
+import re
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from bson import ObjectId
+from bson import ObjectId, Timestamp
 from harness import Cluster, eventually, locate, shard
 from pymongo import MongoClient
 from pymongo.collection import Collection
@@ -102,6 +104,45 @@ def test_a_busy_source_arrives_whole_through_kills(pair, migration):
         writer.result()
     migration.cut_over()
     migration.check()
+
+
+def test_a_changed_document_is_replaced_in_place_unless_the_target_cannot_take_that(migration):
+    old, new = migration.old, migration.new
+    old.client.admin.command("shardCollection", old.pallets.full_name, key={"site": "hashed"})
+    old.pallets.insert_many({"_id": name, "site": 1} for name in ("busy", "moved", "dollar", "deep", "stamped"))
+    old.plates.create_index("plate", unique=True)
+    old.plates.insert_many({"_id": n, "plate": n} for n in range(2))
+    migration.flags += ["--threads", 1]
+    with migration.following():
+        pass
+    deep = 1
+    for _ in range(178):
+        deep = {"a": deep}
+    old.pallets.update_one({"_id": "busy"}, {"$inc": {"scans": 1}})
+    old.pallets.update_one({"_id": "moved", "site": 1}, {"$set": {"site": 2}})
+    old.pallets.update_one({"_id": "stamped"}, {"$set": {"at": Timestamp(0, 0)}})
+    for name, fields in ("dollar", {"$price": 1}), ("deep", {"v": deep}):
+        old.pallets.delete_one({"_id": name})
+        old.pallets.insert_one({"_id": name, "site": 1, **fields})
+    for number, plate in (0, "held"), (1, 0), (0, 1):
+        old.plates.update_one({"_id": number}, {"$set": {"plate": plate}})
+    with new.pallets.watch([{"$match": {"documentKey._id": "busy"}}]) as changes:
+        migration.cut_over()
+        assert changes.next()["operationType"] == "replace"
+    migration.check()
+
+
+def test_the_lag_rises_while_the_target_does_not_answer(pair, migration):
+    migration.old.pallets.insert_one({"_id": 1})
+    answers = threading.Event()
+    with relay(pair[1], lambda name, *_: name == "update" and not answers.wait(60)) as uri:
+        migration.go_through(uri)
+        with migration.following() as process:
+            migration.old.pallets.update_one({"_id": 1}, {"$inc": {"scans": 1}})
+            lags = (int(found[1]) for line in process.stderr if (found := re.search(r"(\d+) s behind", line)))
+            assert any(lag >= 2 for lag in itertools.islice(lags, 20)) and "scans" not in migration.new.pallets.find_one()
+            answers.set()
+            eventually(lambda: migration.new.pallets.find_one({"scans": 1}), "the change has come")
 
 
 def test_a_name_that_a_restore_closes_in_the_source_stays_open_in_the_target(migration):

@@ -208,6 +208,15 @@ def test_a_migration_to_mongodb_lists_a_time_series_as_an_obstacle(uri, db, mong
     assert "a time series" in waybill("migrate", *flags, "--check", succeeds=False)
 
 
+def test_a_migration_that_is_asked_to_stop_leaves_nothing_to_wait_for(uri, db, mongodb, tmp_path):
+    db.invoices.insert_one({"_id": 1})
+    with started("migrate", "--from", uri, "--to", mongodb[0], "--collection", f"{db.name}.*", "--state", tmp_path) as run:
+        wait_for(run, "Following")
+        assert (tmp_path / "in-flight").exists()
+        run.terminate()
+        assert run.wait() == -signal.SIGTERM and not (tmp_path / "in-flight").exists()
+
+
 def test_a_migration_waits_for_a_stopped_runs_connections_to_a_lone_mongodb(uri, db, mongodb, tmp_path):
     db.invoices.insert_one({"_id": 1})
     flags = ["migrate", "--from", uri, "--to", mongodb[0], "--collection", f"{db.name}.*", "--state"]

@@ -27,3 +27,12 @@ These come from reading.
 | RocksDB slows all writes at a stroke once 64 GiB of compaction is owed, and stops them at 256 | Each GiB that is owed counts as a file of level 0 in [the gradual slowdown](folding.md#slowing-writes). No store that large was tried. |
 | The writer takes the mutex for each batch, to count files | Left. It holds up only the writer, and the holder now runs. |
 | No one limit covers all the memtables | Left. Each table's own limit bounds the sum, and reaching it stops only the writer. |
+
+We tried to provoke the first wait, and could not. A group shared three cores with nine spinning processes for 50 s, under inserts and with `cache_mib=16`, on a machine that was crowded besides. There were two runs of each.
+
+| Niceness | Inserts | A read's p99, ms | Its worst | Elections |
+|---|--:|--:|--:|--:|
+| 19, in 0.4.0's optimised build | 472,000; 558,000 | 124; 111 | 205; 167 | 0 |
+| 5, in a development build | 680,000; 628,000 | 75; 103 | 98; 167 | 0 |
+
+So the change rests on reasoning, and cost nothing here.

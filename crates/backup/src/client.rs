@@ -7,6 +7,7 @@ mod in_flight;
 mod transactions;
 
 use std::collections::BTreeSet;
+use std::iter::Peekable;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
 
-use self::in_flight::InFlight;
+pub(crate) use self::in_flight::InFlight;
 use crate::definition::list_names;
 
 pub(crate) const ADMIN: &str = "admin";
@@ -366,14 +367,33 @@ impl Client {
             return Ok(());
         }
         let deletes = Vec::from_iter(filters.into_iter().map(|filter| rawdoc! {"q": filter, "limit": 1}));
-        let mut command = rawdoc! {"delete": collection, "ordered": false};
-        let refusals = if self.uses_transactions {
-            self.commit_each(database, (&command, cstr!("deletes")), &deletes)
-        } else {
-            command.append(cstr!("deletes"), bson::RawArrayBuf::from_iter(deletes));
-            self.write(database, command, &[])
-        };
-        refusals?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
+        let command = rawdoc! {"delete": collection, "ordered": false};
+        let mut refusals = self.write_each(database, (command, cstr!("deletes")), &deletes)?;
+        refusals.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
+    }
+
+    /// Carries out each `{q, u}` of the batch exactly once, with no validation.
+    pub(crate) fn replace_each(
+        &mut self,
+        (database, collection): (&str, &str),
+        batch: &Batch,
+    ) -> Result<Vec<(usize, Refusal)>> {
+        let command = rawdoc! {"update": collection, "ordered": false, "bypassDocumentValidation": true};
+        self.write_each(database, (command, cstr!("updates")), &batch.documents)
+    }
+
+    /// `command` lacks the statements, which go in its field `name`.
+    fn write_each(
+        &mut self,
+        database: &str,
+        (mut command, name): (RawDocumentBuf, &bson::raw::CStr),
+        statements: &[RawDocumentBuf],
+    ) -> Result<Vec<(usize, Refusal)>> {
+        if self.uses_transactions {
+            return self.commit_each(database, (&command, name), statements);
+        }
+        command.append(name, bson::RawArrayBuf::from_iter(statements));
+        self.write(database, command, &[])
     }
 
     /// Carries out one statement of the command `update`, exactly once.
@@ -538,6 +558,15 @@ impl Batch {
     pub(crate) fn has_room_for(&self, document: &RawDocument) -> bool {
         self.documents.is_empty()
             || self.documents.len() < BATCH_DOCUMENTS && self.bytes + document.as_bytes().len() <= BATCH_BYTES
+    }
+
+    /// The next batch of these, unless none are left.
+    pub(crate) fn take_from(documents: &mut Peekable<impl Iterator<Item = RawDocumentBuf>>) -> Option<Self> {
+        let mut batch = Self::default();
+        while let Some(document) = documents.next_if(|document| batch.has_room_for(document)) {
+            batch.push(document);
+        }
+        (!batch.documents.is_empty()).then_some(batch)
     }
 
     pub(crate) fn push(&mut self, document: RawDocumentBuf) {

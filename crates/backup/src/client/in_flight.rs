@@ -2,14 +2,21 @@
 //!
 //! Invariant: a file names the server and this process from before such a change is sent until it is answered. It can
 //! arrive only on a connection that the server has already, so it is over once the server has none of that process.
+//!
+//! Only a privileged user can see that. So a process that ends with every change answered removes the file.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
+use parking_lot::Mutex;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use waybill_client::{application_name, ask_if_listening};
 use waybill_document::field;
 
@@ -17,20 +24,36 @@ use super::{ADMIN, Client, RETRY_PAUSE, Target, code_of, documents};
 use crate::definition::UNAUTHORIZED;
 use crate::directories::sync_path_to;
 
-pub(super) struct InFlight {
+/// How long a signal to stop waits for the changes that are under way to be answered.
+const STOPS_WITHIN: Duration = Duration::from_secs(3);
+
+/// One process's notes. Clones share them, and they are locked for as long as any change is under way.
+#[derive(Clone)]
+pub(crate) struct InFlight(Arc<Mutex<Notes>>);
+
+struct Notes {
     /// Each line has a server's address, a space, and a process's name.
     path: PathBuf,
-    /// Something will never be known to have ended, so the file stays.
+    /// The server has no transactions, so any thread's write is such a change, and the file stays while the process runs.
+    stands_alone: bool,
+    /// Something will never be known to have ended, so the file stays for good.
     is_kept: bool,
 }
 
 impl Client {
     /// For a client of MongoDB. From now on the file names whatever it may have on its way, for `await_earlier_changes`.
-    pub(crate) fn note_changes_in(&mut self, path: PathBuf) -> Result<()> {
-        // With no transactions, any thread's write is such a change.
-        let stands_alone = !self.has_retryable_writes()?;
-        self.in_flight = Some(InFlight { path, is_kept: stands_alone });
+    pub(crate) fn note_changes_in(&mut self, in_flight: &InFlight) -> Result<()> {
+        let stands_alone = in_flight.0.lock().stands_alone;
+        self.in_flight = Some(in_flight.clone());
         if stands_alone { self.change(ADMIN, &rawdoc! {"ping": 1}) } else { Ok(()) }
+    }
+
+    /// Runs `writes`, in which the process's other clients write. It must succeed only if all of those were answered.
+    pub(crate) fn while_others_write<T>(&self, writes: impl FnOnce() -> Result<T>) -> Result<T> {
+        let notes = self.in_flight.as_ref().map(|it| it.0.lock()).filter(|notes| notes.stands_alone);
+        let outcome = writes();
+        notes.into_iter().for_each(|mut notes| notes.is_kept |= outcome.is_err());
+        outcome
     }
 
     /// Returns once nothing that the file names can take effect any more.
@@ -79,21 +102,51 @@ impl Client {
     /// As `run_with_permit`, for a client that may be noting its changes.
     pub(super) fn run_change(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
         // One that names a collection's id spares any later collection.
-        let Some(mut in_flight) = self.in_flight.take_if(|_| field(command, "collectionUUID").is_none()) else {
+        let Some(InFlight(notes)) = self.in_flight.clone().filter(|_| field(command, "collectionUUID").is_none())
+        else {
             return self.run_with_permit(database, command, &[]);
         };
-        let outcome = self.run_once_after(|server| in_flight.note(server), database, command, &[]);
-        in_flight.is_kept |= outcome.as_ref().is_err_and(|error| code_of(error).is_none());
-        if !in_flight.is_kept {
-            // If it stays, the next run only asks the server needlessly.
-            _ = fs::remove_file(&in_flight.path);
+        let mut notes = notes.lock();
+        let outcome = self.run_once_after(|server| notes.note(server), database, command, &[]);
+        notes.is_kept |= outcome.as_ref().is_err_and(|error| code_of(error).is_none());
+        if !notes.stands_alone {
+            notes.remove_unless_kept();
         }
-        self.in_flight = Some(in_flight);
         outcome
     }
 }
 
 impl InFlight {
+    /// For a process that migrates to the MongoDB of this client. From now on, a signal to stop first ends the notes.
+    pub(crate) fn begin(target: &mut Client, path: PathBuf) -> Result<Self> {
+        let notes = Notes { path, stands_alone: !target.has_retryable_writes()?, is_kept: false };
+        let (notes, mut signals) = (Arc::new(Mutex::new(notes)), Signals::new([SIGINT, SIGTERM])?);
+        let shared = notes.clone();
+        std::thread::spawn(move || {
+            for signal in &mut signals {
+                // The lock is held to the end, so no further change begins.
+                let notes = shared.try_lock_for(STOPS_WITHIN);
+                notes.iter().for_each(|notes| notes.remove_unless_kept());
+                signal_hook::low_level::emulate_default_handler(signal).expect("both signals end a process");
+            }
+        });
+        Ok(Self(notes))
+    }
+
+    /// For a process that will make no further change.
+    pub(crate) fn end(self) {
+        self.0.lock().remove_unless_kept();
+    }
+}
+
+impl Notes {
+    fn remove_unless_kept(&self) {
+        if !self.is_kept {
+            // If it stays, the next run only asks the server needlessly.
+            _ = fs::remove_file(&self.path);
+        }
+    }
+
     fn note(&self, server: &str) -> Result<()> {
         let line = format!("{server} {}\n", application_name());
         if read(&self.path)?.is_some_and(|notes| notes == line) {

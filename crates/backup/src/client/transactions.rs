@@ -15,7 +15,7 @@ use super::{ADMIN, Client, PATIENCE, Patience, RETRY_PAUSE, Refusal, code_of, ma
 const TOO_LARGE_FOR_CACHE: i32 = 388;
 
 impl Client {
-    /// From now on, its unordered inserts and its deletes are transactions of this session.
+    /// From now on, its unordered inserts, its replacements and its deletes are transactions of this session.
     pub(crate) fn write_in_transactions(&mut self, session: RawDocumentBuf) {
         (self.session, self.uses_transactions) = (session, true);
     }

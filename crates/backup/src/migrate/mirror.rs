@@ -1,6 +1,6 @@
 //! Making the target's documents under some `_id`s the same as the source's, byte for byte.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::{IndexSpec, field};
 
+use super::schema::is_lasting_refusal;
 use super::state::Exact;
 use super::survey::SCRATCH;
-use crate::client::{Batch, Client, InsertMode};
+use crate::client::{Batch, Client, InsertMode, code_of};
 use crate::definition::Definition;
 
 /// Of one side's documents. More are taken in halves.
@@ -21,6 +22,9 @@ const BYTES_MAX: usize = 32 << 20;
 const INDEXED_BYTES_MAX: usize = 512 << 10;
 /// About what that cache spends on an entry, besides its key.
 const ENTRY_BYTES: usize = 128;
+
+/// A larger document might not fit in a command beside its filter.
+const REPLACED_BYTES_MAX: usize = 15 << 20;
 
 /// Threads that keep their connections from one batch to the next.
 pub(super) struct Mirrors(Sender<(Job, Sender<Result<Unsettled>>)>);
@@ -36,6 +40,13 @@ pub(super) struct Job {
 
 /// Each `{_id}` that still differs, and why.
 type Unsettled = Vec<(RawDocumentBuf, String)>;
+
+struct Replacement<'a> {
+    /// It matches `old` alone.
+    filter: RawDocumentBuf,
+    old: &'a RawDocumentBuf,
+    new: &'a RawDocumentBuf,
+}
 
 struct Mirror {
     source: Client,
@@ -90,23 +101,31 @@ impl Mirror {
     fn copy(&mut self, collection: &Definition, ids: &[RawDocumentBuf], after: Timestamp) -> Result<Unsettled> {
         let sides =
             (fetch(&mut self.source, collection, ids, Some(after))?, fetch(&mut self.target, collection, ids, None)?);
-        let (Some(wanted), Some(held)) = sides else {
-            let (first, second) = ids.split_at(ids.len() / 2);
-            return Ok([self.copy(collection, first, after)?, self.copy(collection, second, after)?].concat());
-        };
+        let (Some(wanted), Some(mut held)) = sides else { return self.copy_in_halves(collection, ids, after) };
+        let names = (collection.database.as_str(), collection.name.as_str());
+        let indexes = collection.secondary_indexes().filter(|_| self.uses_transactions);
+        let indexes = &Vec::from_iter(indexes.map(|it| IndexSpec::parse(&IndexSpec::without_unknown_options(it)).ok()));
+        let replacements = replacements(collection, &lacking(&held, &wanted), &lacking(&wanted, &held))?;
+        if !replacements.is_empty() {
+            for some in parts(&replacements, |it| weigh(it.old, indexes) + weigh(it.new, indexes)) {
+                self.replace(names, some)?;
+            }
+            let Some(replaced) = fetch(&mut self.target, collection, ids, None)? else {
+                return self.copy_in_halves(collection, ids, after);
+            };
+            held = replaced;
+        }
+
+        // A replacement cannot give a document another shard key, nor two documents each other's unique keys.
         let (stale, missing) = (lacking(&held, &wanted), lacking(&wanted, &held));
         if stale.is_empty() && missing.is_empty() {
             return Ok(Vec::new());
         }
-        // An update could not always give a document its new shard key, nor two documents each other's unique keys.
-        let names = (collection.database.as_str(), collection.name.as_str());
-        let indexes = collection.secondary_indexes().filter(|_| self.uses_transactions);
-        let indexes = &Vec::from_iter(indexes.map(|it| IndexSpec::parse(&IndexSpec::without_unknown_options(it)).ok()));
-        for some in parts(&stale, indexes) {
+        for some in parts(&stale, |it| weigh(it, indexes)) {
             self.target.delete_each(names, some.iter().map(|it| exactly(collection, it)).collect::<Result<_>>()?)?;
         }
         let mut unsettled = Vec::new();
-        for some in parts(&missing, indexes) {
+        for some in parts(&missing, |it| weigh(it, indexes)) {
             unsettled.extend(self.insert(names, some)?);
         }
 
@@ -119,13 +138,32 @@ impl Mirror {
         Ok(unsettled)
     }
 
-    fn insert(&mut self, names: (&str, &str), documents: &[&RawDocumentBuf]) -> Result<Unsettled> {
-        let (mut refused, mut documents) = (Vec::new(), documents.iter().peekable());
-        while documents.peek().is_some() {
-            let mut batch = Batch::default();
-            while let Some(document) = documents.next_if(|document| batch.has_room_for(document)) {
-                batch.push((*document).clone());
+    fn copy_in_halves(
+        &mut self,
+        collection: &Definition,
+        ids: &[RawDocumentBuf],
+        after: Timestamp,
+    ) -> Result<Unsettled> {
+        let (first, second) = ids.split_at(ids.len() / 2);
+        Ok([self.copy(collection, first, after)?, self.copy(collection, second, after)?].concat())
+    }
+
+    /// Whatever the target refuses or alters still differs afterwards, and is then deleted and inserted.
+    fn replace(&mut self, names: (&str, &str), replacements: &[Replacement<'_>]) -> Result<()> {
+        let mut statements =
+            replacements.iter().map(|it| rawdoc! {"q": it.filter.clone(), "u": it.new.clone()}).peekable();
+        while let Some(batch) = Batch::take_from(&mut statements) {
+            match self.target.replace_each(names, &batch) {
+                Err(error) if code_of(&error).is_none() || !is_lasting_refusal(&error) => return Err(error),
+                _ => {}
             }
+        }
+        Ok(())
+    }
+
+    fn insert(&mut self, names: (&str, &str), documents: &[&RawDocumentBuf]) -> Result<Unsettled> {
+        let (mut refused, mut documents) = (Vec::new(), documents.iter().copied().cloned().peekable());
+        while let Some(batch) = Batch::take_from(&mut documents) {
             let mode = InsertMode { ordered: false, validated: false, restores: self.allows_twins };
             let refusals = self.target.insert(names, &batch, mode)?;
             refused.extend(refusals.into_iter().map(|(place, why)| (id_of(&batch.documents[place]), why.to_string())));
@@ -134,20 +172,39 @@ impl Mirror {
     }
 }
 
-/// Each is one document, or is within `INDEXED_BYTES_MAX`. An index is absent if it is of a kind that only MongoDB has.
-fn parts<'a>(
-    documents: &'a [&RawDocumentBuf],
-    indexes: &[Option<IndexSpec>],
-) -> impl Iterator<Item = &'a [&'a RawDocumentBuf]> {
-    let weigh =
-        move |document: &RawDocument| indexes.iter().map(|it| indexed_bytes(it.as_ref(), document)).sum::<usize>();
-    let mut bytes = documents.first().map_or(0, |first| weigh(first));
-    documents.chunk_by(move |_, next| {
+/// Pairs each `stale` document with the `missing` one that has its `_id` and shard key.
+fn replacements<'a>(
+    collection: &Definition,
+    stale: &[&'a RawDocumentBuf],
+    missing: &[&'a RawDocumentBuf],
+) -> Result<Vec<Replacement<'a>>> {
+    if collection.is_time_series() {
+        return Ok(Vec::new());
+    }
+    let by_filter = stale.iter().map(|&old| Ok((exactly(collection, old)?.into_bytes(), old)));
+    let (mut stale, mut pairs) = (by_filter.collect::<Result<BTreeMap<_, _>>>()?, Vec::new());
+    for &new in missing {
+        let filter = exactly(collection, new)?;
+        let fits = filter.as_bytes().len() + new.as_bytes().len() <= REPLACED_BYTES_MAX;
+        pairs.extend(stale.remove(filter.as_bytes()).filter(|_| fits).map(|old| Replacement { filter, old, new }));
+    }
+    Ok(pairs)
+}
+
+/// Each is one write, or weighs no more than `INDEXED_BYTES_MAX`.
+fn parts<T>(writes: &[T], weigh: impl Fn(&T) -> usize) -> impl Iterator<Item = &[T]> {
+    let mut bytes = writes.first().map_or(0, &weigh);
+    writes.chunk_by(move |_, next| {
         let more = weigh(next);
         let has_room = bytes + more <= INDEXED_BYTES_MAX;
         bytes = if has_room { bytes + more } else { more };
         has_room
     })
+}
+
+/// An index is absent if it is of a kind that only MongoDB has.
+fn weigh(document: &RawDocument, indexes: &[Option<IndexSpec>]) -> usize {
+    indexes.iter().map(|it| indexed_bytes(it.as_ref(), document)).sum()
 }
 
 /// If its keys cannot be listed, any few bytes may make one.
@@ -216,7 +273,8 @@ fn a_part_is_bounded_by_the_keys_that_its_documents_make() {
     let article = rawdoc! {"tags": RawArrayBuf::from_iter(0..100), "summary": "x".repeat(2000)};
     let sizes = |key: RawDocumentBuf| {
         let index = IndexSpec::parse(&rawdoc! {"key": key, "name": "index"}).unwrap();
-        Vec::from_iter(parts(&[&article; 5], &[Some(index)]).map(<[_]>::len))
+        let indexes = [Some(index)];
+        Vec::from_iter(parts(&[&article; 5], |it| weigh(it, &indexes)).map(<[_]>::len))
     };
     assert_eq!(sizes(rawdoc! {"tags": 1}), [5]);
     assert_eq!(sizes(rawdoc! {"tags": 1, "summary": 1}), [2, 2, 1]);

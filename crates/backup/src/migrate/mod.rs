@@ -9,6 +9,7 @@
 mod comparison;
 mod cut_over;
 mod mirror;
+mod progress;
 mod run;
 mod schema;
 mod state;
@@ -24,7 +25,7 @@ use waybill_client::{Deployment, UriDatabase};
 use self::run::Migration;
 use self::state::StateFile;
 use self::survey::Selection;
-use crate::client::{ADMIN, Client, Target, may_restart};
+use crate::client::{ADMIN, Client, InFlight, Target, may_restart};
 use crate::local_path::local_path;
 
 /// So many failures in a row, each soon after the last, end the run.
@@ -88,10 +89,24 @@ impl MigrateArgs {
         if file.state.token.is_none() {
             survey()?;
         }
+        let mut client = Client::new(&target, 0)?;
+        let in_flight =
+            (!client.is_waybill()?).then(|| InFlight::begin(&mut client, file.in_flight_path())).transpose()?;
+        let outcome = self.run_with_restarts([&source, &target], &mut file, in_flight.as_ref());
+        in_flight.into_iter().for_each(InFlight::end);
+        outcome
+    }
+
+    fn run_with_restarts(
+        &self,
+        sides: [&Deployment; 2],
+        file: &mut StateFile,
+        in_flight: Option<&InFlight>,
+    ) -> Result<()> {
         let mut restarts = 0;
         loop {
             let began = Instant::now();
-            let Err(error) = Migration::run(&self, [&source, &target], &mut file) else { return Ok(()) };
+            let Err(error) = Migration::run(self, sides, file, in_flight) else { return Ok(()) };
             restarts = if began.elapsed() < CALM { restarts + 1 } else { 1 };
             if !may_restart(&error) || restarts > RESTARTS_MAX {
                 return Err(error);

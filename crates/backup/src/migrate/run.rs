@@ -11,11 +11,12 @@ use waybill_document::field;
 use super::MigrateArgs;
 use super::cut_over::{self, Watch};
 use super::mirror::{Job, Mirrors, read_concern};
+use super::progress::{Lag, Progress, Reporter};
 use super::schema::{self, Outlines};
 use super::state::{Carried, Exact, StateFile};
 use super::stream::{Stream, Touched, present};
 use super::survey::SCRATCH;
-use crate::client::{Client, Cursor};
+use crate::client::{Client, Cursor, InFlight};
 use crate::definition::{Definition, count_in};
 
 /// For one thread at a time.
@@ -23,7 +24,6 @@ const IDS_AT_ONCE: usize = 500;
 /// Of one collection.
 const UNSETTLED_MAX: usize = 10_000;
 const ALIGN_EVERY: Duration = Duration::from_secs(30);
-const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Migration<'a> {
     args: &'a MigrateArgs,
@@ -42,25 +42,29 @@ pub(super) struct Migration<'a> {
     /// Those whose changes this run has found stuck. If that happens twice, stale documents are not the cause.
     copied_again: BTreeSet<String>,
     aligned_at: Instant,
-    reported_at: Instant,
+    reporter: Reporter,
 }
 
 type Ids = BTreeMap<String, Vec<RawDocumentBuf>>;
 
 impl<'a> Migration<'a> {
-    pub(super) fn run(args: &'a MigrateArgs, sides: [&'a Deployment; 2], file: &'a mut StateFile) -> Result<()> {
+    pub(super) fn run(
+        args: &'a MigrateArgs,
+        sides: [&'a Deployment; 2],
+        file: &'a mut StateFile,
+        in_flight: Option<&InFlight>,
+    ) -> Result<()> {
         let (mut source, mut target) = (Client::new(sides[0], 0)?, Client::new(sides[1], 0)?);
         target.begin_changes(SCRATCH)?;
         let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
         file.state.token = Some(Exact(stream.token().clone()));
-        if !target.is_waybill()? {
-            target.note_changes_in(file.in_flight_path())?;
+        if let Some(in_flight) = in_flight {
+            target.note_changes_in(in_flight)?;
             if target.has_retryable_writes()? {
                 replace_sessions(&mut target, file, args.threads)?;
             }
         }
-        let (mirrors, now) =
-            (Mirrors::start(sides, args.threads, &file.state.sessions, target.is_waybill()?), Instant::now());
+        let mirrors = Mirrors::start(sides, args.threads, &file.state.sessions, target.is_waybill()?);
         let mut migration = Migration {
             args,
             file,
@@ -73,11 +77,12 @@ impl<'a> Migration<'a> {
             scan: None,
             documents: 0,
             copied_again: BTreeSet::new(),
-            aligned_at: now,
-            reported_at: now,
+            aligned_at: Instant::now(),
+            reporter: Reporter::start(),
         };
         migration.carry()?;
-        let Migration { file, source, target, stream, definitions, outlines, .. } = migration;
+        let Migration { file, source, target, stream, definitions, outlines, reporter, .. } = migration;
+        drop(reporter);
         let watch = Watch { source, stream, selection: file.selection().clone(), outlines };
         cut_over::finish(args, sides, file, &Vec::from_iter(definitions.into_values()), watch, target)
     }
@@ -114,12 +119,14 @@ impl<'a> Migration<'a> {
     /// One batch of changes and one of the copy.
     fn step(&mut self) -> Result<()> {
         let (mut ids, mut renamed, waits) = (Ids::new(), BTreeSet::new(), self.uncopied().is_none());
+        let asked_at = Instant::now();
         for touched in self.stream.next(&mut self.source, waits)? {
             match touched {
                 Touched::Document(namespace, id) => ids.entry(namespace).or_default().push(id),
                 Touched::Name(namespace) => _ = renamed.insert(namespace),
             }
         }
+        let lag = Lag { seconds: self.source.cluster_time()?.time.saturating_sub(self.stream.time()?.time), asked_at };
         // A collection that is not yet known will be copied whole, after these changes.
         renamed.retain(|name| self.file.state.collections.get_mut(name).map(|it| *it = Carried::default()).is_some());
         ids.retain(|namespace, _| self.definitions.contains_key(namespace));
@@ -136,7 +143,8 @@ impl<'a> Migration<'a> {
         self.check_unsettled(UNSETTLED_MAX)?;
         self.file.state.token = Some(Exact(self.stream.token().clone()));
         self.file.save()?;
-        self.report()
+        self.report(lag);
+        Ok(())
     }
 
     /// Documents may be waiting for unique keys that only far later events would free. A fresh copy has no stale holders.
@@ -234,7 +242,7 @@ impl<'a> Migration<'a> {
             after,
             signed_time: signed_time.clone(),
         };
-        for (namespace, unsettled) in self.mirrors.run(parts.map(job))? {
+        for (namespace, unsettled) in self.target.while_others_write(|| self.mirrors.run(parts.map(job)))? {
             let carried = self.file.state.collections.entry(namespace).or_default();
             carried.unsettled.extend(unsettled.into_iter().map(|(id, why)| (Exact(id), why)));
         }
@@ -254,21 +262,11 @@ impl<'a> Migration<'a> {
         }
     }
 
-    fn report(&mut self) -> Result<()> {
-        if self.reported_at.elapsed() < REPORT_EVERY {
-            return Ok(());
-        }
-        let lag = self.source.cluster_time()?.time.saturating_sub(self.stream.time()?.time);
+    fn report(&self, lag: Lag) {
         let copied: u64 = self.file.state.collections.values().map(|it| it.copied).sum();
+        let copying = |name| format!("Copying {name}: {copied} of about {} documents", self.documents);
         let refused = self.check_unsettled(0).err().map_or(String::new(), |it| format!(" For now {it}"));
-        match self.uncopied() {
-            Some(name) => {
-                eprintln!("Copying {name}: {copied} of about {} documents, {lag} s behind.{refused}", self.documents)
-            }
-            None => eprintln!("Following, {lag} s behind.{refused}"),
-        }
-        self.reported_at = Instant::now();
-        Ok(())
+        self.reporter.set(Progress { stage: self.uncopied().map_or("Following".into(), copying), lag, refused });
     }
 }
 

@@ -149,7 +149,7 @@ fn alter(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Resu
     }
 }
 
-fn is_lasting_refusal(error: &anyhow::Error) -> bool {
+pub(super) fn is_lasting_refusal(error: &anyhow::Error) -> bool {
     let is_about_the_target = |code| [Code::OutOfDiskSpace.0, Code::Unauthorized.0].contains(&code);
     !may_pass(code_of(error)) && !code_of(error).is_some_and(is_about_the_target)
 }
