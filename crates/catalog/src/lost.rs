@@ -2,7 +2,7 @@
 
 use bson::{RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{KeyPattern, Result};
-use waybill_protocol::{CollectionId, GroupId};
+use waybill_protocol::{CollectionId, GroupId, KeySpan};
 
 use crate::Layout;
 use crate::fields::number;
@@ -30,6 +30,18 @@ impl LostRanges {
         let mut layout = layout.clone();
         layout.ranges.dedup_by_key(|range| range.group == group);
         layout.groups().contains(&group).then(|| Self::new(layout, group)).transpose()
+    }
+
+    /// As `of`, for the group's ranges that start among `keys`, which are in order.
+    pub fn among(layout: &Layout, group: GroupId, keys: &[KeySpan]) -> Result<Option<Self>> {
+        let mut lost = layout.clone();
+        for (range, start) in lost.ranges.iter_mut().zip(layout.encoded_starts()?) {
+            if !keys[..keys.partition_point(|span| span.start <= start)].last().is_some_and(|it| it.contains(&start)) {
+                // The record tells only whether a range is the group's, so any other owner will do.
+                range.group = GroupId(group.0 ^ 1);
+            }
+        }
+        Self::of(&lost, group)
     }
 
     fn new(layout: Layout, group: GroupId) -> Result<Self> {

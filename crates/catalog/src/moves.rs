@@ -13,7 +13,7 @@ use bson::spec::BinarySubtype;
 use bson::{RawArrayBuf, RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
 use waybill_protocol::{
-    COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp,
+    COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, Ownership, PastMove, Placement, Timestamp,
 };
 
 use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
@@ -26,8 +26,6 @@ const GAP_COUNTED_MAX: Duration = Duration::from_secs(60 * 60);
 /// Groups are told of them all, and the entry must fit in one document. With short keys, this is over 10,000 moves.
 const PAST_BYTES_MAX: usize = 1 << 20;
 const PAST_OVERHEAD_BYTES: usize = 60;
-/// These are kept whatever their age and size.
-const PAST_MOVES_MIN: usize = 256;
 /// Keeps the entry within one document.
 const RUNNING_MAX: usize = 128;
 
@@ -106,7 +104,7 @@ impl Moves {
             age += Duration::from_secs(gap.into()).min(GAP_COUNTED_MAX);
             bytes <= PAST_BYTES_MAX && age < PAST_KEPT_FOR
         };
-        let kept = self.past.iter().rev().take_while(is_kept).count().max(PAST_MOVES_MIN);
+        let kept = self.past.iter().rev().take_while(is_kept).count().max(Ownership::MOVES_KEPT_MIN);
         self.past.drain(..self.past.len().saturating_sub(kept)).next_back().map(|moved| moved.time)
     }
 
@@ -425,7 +423,7 @@ mod tests {
         };
         assert_eq!(left_of(10_000, 1), 10_000);
         assert_eq!(left_of(10_000, 60), 48 * 60);
-        assert_eq!(left_of(10_000, 3600), PAST_MOVES_MIN);
+        assert_eq!(left_of(10_000, 3600), Ownership::MOVES_KEPT_MIN);
         assert_eq!(left_of(50_000, 1), PAST_BYTES_MAX / PAST_OVERHEAD_BYTES);
     }
 

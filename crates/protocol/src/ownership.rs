@@ -56,6 +56,9 @@ pub struct KeySpan {
 }
 
 impl Ownership {
+    /// So many past moves are kept whatever their age and size. A shorter list has them all.
+    pub const MOVES_KEPT_MIN: usize = 256;
+
     pub fn owner(&self, key: &[u8], time: Timestamp) -> Option<GroupId> {
         let moved = self.moves_after(time).iter().find(|moved| moved.keys.contains(key));
         moved.map(|moved| moved.from).or_else(|| {

@@ -16,14 +16,14 @@ pub const OLDEST_FORMAT: u32 = if NEWEST_FORMAT > FIRST_ROLLING_FORMAT { NEWEST_
 pub struct VersionGate(u32);
 
 impl VersionGate {
-    /// A donor keeps a range while a member of its recipient lacks it.
-    pub const KEPT_RANGES: Self = Self(31);
     /// Members tell each other their uptimes for as long as a link lasts. Nothing is stored, so it goes by the peer's build.
     pub const UPTIMES: Self = Self(32);
     /// Data nodes keep the catalog's latest membership, and give it to routers.
     pub const CATALOG_VINTAGES: Self = Self(32);
     /// The catalog records that the cluster has logins.
     pub const REQUIRED_LOGINS: Self = Self(32);
+    /// No donor keeps a range any more, and a row says that a vouched group's loss of some has been accepted.
+    pub const WHOLE_ARRIVALS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -1,12 +1,12 @@
-//! Ranges that a donor keeps while a member of their recipient lacks them, in case an operator vouches for that member's disk.
+//! Which of a recipient's members have a range. Only `NoteCopied` is a step of a move. The rest concern the ranges that donors
+//! of format 31 keep for a member that lacks them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{HandOver, pairs};
 use crate::{
-    Arrival, Document, KeptRange, KeySpan, MigrationAttempt, Placement, Reply, Request, Timestamp, Transfer,
-    Transferred,
+    Arrival, Document, KeptRange, KeySpan, MigrationAttempt, Reply, Request, Timestamp, Transfer, Transferred,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,22 +25,13 @@ pub enum Keeping {
 pairs! {
     Keeping in boxed;
     NoteCopied -> Arrival { Reply::Transferred(Transferred::Arrival(it)) => it }
-    HandOverAndKeep -> Option<Placement> {
-        Reply::Placement(it) => Some(*it),
-        Reply::Transferred(Transferred::Ready(false)) => None,
-    }
     ListKept -> Vec<KeptRange> { Reply::Transferred(Transferred::Kept(it)) => it }
     CheckArrival -> Arrival { Reply::Transferred(Transferred::Arrival(it)) => it }
     ReleaseKept -> () { Reply::Done => () }
-    ReadKept -> (KeySpan, Vec<Document>, Option<Bytes>) {
-        Reply::Transferred(Transferred::KeptPage { keys, documents, resume }) => (keys, documents, resume),
-    }
-    Refill -> () { Reply::Done => () }
     EndRefills -> () { Reply::Done => () }
-    ClearForRefill -> Option<Bytes> { Reply::Transferred(Transferred::Cleared { resume }) => resume }
 }
 
-/// Tells the recipient that it has the first pass. Unless all its members do, it logs that, and the donor is to keep the range.
+/// Tells the recipient that it has the first pass. It logs that, and says which of its members have the row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteCopied(pub MigrationAttempt);
 

@@ -25,6 +25,8 @@ pub enum Transfer {
     ListByKey(ListByKey),
     ListUsage(ListUsage),
     Keeping(Keeping),
+    FindLostRanges(FindLostRanges),
+    AcceptLostRanges(AcceptLostRanges),
 }
 
 pairs! {
@@ -47,6 +49,19 @@ pairs! {
     }
     ListByKey -> (bool, Option<Bytes>) { Reply::Transferred(Transferred::Listed { busy, resume }) => (busy, resume) }
     ListUsage -> Usage { Reply::Transferred(Transferred::Usage(it)) => it }
+    FindLostRanges -> Vec<KeySpan> { Reply::Transferred(Transferred::Lost(it)) => it }
+    AcceptLostRanges -> () { Reply::Done => () }
+}
+
+/// Asks a vouched group which of its keys in this definition came by a move that is later than its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLostRanges(pub Box<Collection>);
+
+/// The group does without whatever it lacks of the ranges that had moved by this time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptLostRanges {
+    pub collection: CollectionId,
+    pub through: Timestamp,
 }
 
 /// The donor starts to note changes to these keys, or goes back to the last batch that it knows was stored.

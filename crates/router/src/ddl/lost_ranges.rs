@@ -15,7 +15,7 @@ use std::time::Duration;
 use bson::oid::ObjectId;
 use bson::raw::CString;
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_catalog::SystemCollection::{Collections, Counters};
+use waybill_catalog::SystemCollection::{Collections, Counters, Groups};
 use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
@@ -115,7 +115,7 @@ impl Ddl {
 
     /// Without a time, as of now. One whose collection has gone counts too, since an older copy may have taken its place.
     pub(crate) async fn has_unrepaired_loss(&self, at: Option<Timestamp>) -> Result<bool, Cause> {
-        if !self.group_incarnations().has_successors() {
+        if self.directory().losses().is_empty() {
             return Ok(false);
         }
         let unrepaired =
@@ -126,6 +126,27 @@ impl Ddl {
     /// For a lost group's entry, before its successor is listed.
     pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await
+    }
+
+    /// For a vouched group that lacks these ranges, before it serves them. It counts as one more loss of the group.
+    pub(super) async fn record_partial_loss(
+        &self,
+        listed: &GroupEntry,
+        lost: Vec<(CollectionId, LostRanges)>,
+    ) -> Result<(), Cause> {
+        let (next, last_restored) =
+            (GroupEntry { losses: listed.losses + 1, ..listed.clone() }, self.last_restored_collection().await?);
+        self.keep_deletions(listed.id).await?;
+        for (collection, ranges) in lost {
+            let fields = rawdoc! { "before": ranges.to_document() };
+            self.store_record(listed.id, next.losses, collection, last_restored, fields).await?;
+        }
+        if let Some(from) = self.pass_on_recording(listed.id).await? {
+            self.note_deletions_kept(&next, from).await?;
+        }
+        let count = rawdoc! { "$max": { "losses": i64::from(next.losses) } };
+        self.replace_in_catalog(Groups, rawdoc! { "_id": i64::from(listed.id.0) }, count).await?;
+        self.load_groups().await.map(drop)
     }
 
     /// Comes before the group's successor is listed.
@@ -191,21 +212,32 @@ impl Ddl {
             if !self.load_groups().await?.iter().any(|it| stage(it) == stage(group)) {
                 return Ok(());
             }
-            let id = LostRanges::record_id(group.id, loss, entry.id);
-            let now = self.tick();
-            let time = bson::Timestamp { time: now.seconds(), increment: now.increment() };
-            let change = rawdoc! {
-                "$set": fields(ranges.to_document()),
-                "$setOnInsert": {
-                    "loss": i64::from(loss),
-                    "collection": i64::from(entry.id.0),
-                    "time": time,
-                    "neverRestored": entry.id > last_restored,
-                },
-            };
-            self.upsert_in_catalog(Counters, rawdoc! { "_id": id }, change).await
+            self.store_record(group.id, loss, entry.id, last_restored, fields(ranges.to_document())).await
         };
         self.walk_catalog(Collections, rawdoc! { "stage": { "$ne": "dropped" } }, record).await
+    }
+
+    async fn store_record(
+        &self,
+        group: GroupId,
+        loss: u32,
+        collection: CollectionId,
+        last_restored: CollectionId,
+        fields: RawDocumentBuf,
+    ) -> Result<(), Cause> {
+        let now = self.tick();
+        let time = bson::Timestamp { time: now.seconds(), increment: now.increment() };
+        let change = rawdoc! {
+            "$set": fields,
+            "$setOnInsert": {
+                "loss": i64::from(loss),
+                "collection": i64::from(collection.0),
+                "time": time,
+                "neverRestored": collection > last_restored,
+            },
+        };
+        self.upsert_in_catalog(Counters, rawdoc! { "_id": LostRanges::record_id(group, loss, collection) }, change)
+            .await
     }
 }
 

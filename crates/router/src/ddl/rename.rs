@@ -120,6 +120,10 @@ impl Ddl {
             }
             // Or it would only hold up both names, and then be called off.
             self.await_primaries(&groups_of(source, target)).await?;
+            self.check_no_range_is_lost(source).await?;
+            if target.stage == Stage::Ready {
+                self.check_no_range_is_lost(target).await?;
+            }
             if target.stage == Stage::Dropped && !self.want_vacancy(target).await? {
                 continue;
             }
@@ -204,9 +208,12 @@ impl Ddl {
         let groups = groups_of(source, target);
         // A name that has been forgotten has no count of losses, so this router must know of all from before its entry.
         self.load_groups().await?;
-        let Some(retries_after) =
-            self.unless_silent(&groups, self.prepare(source, target)).await.transpose()?.flatten()
-        else {
+        let prepared = match self.unless_silent(&groups, self.prepare(source, target)).await.transpose() {
+            // An undecided rename would fail every listing of the catalog until an operator had accepted that loss.
+            Err(cause) if cause.code == Code::RangeLost => None,
+            prepared => prepared?.flatten(),
+        };
+        let Some(retries_after) = prepared else {
             return self.store_and_share(&target.cancel_rename()).await;
         };
         // Only now, since it may have been a successor that suspended it.

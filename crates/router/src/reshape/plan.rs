@@ -88,14 +88,35 @@ impl Outlook {
         may_give: impl Fn(GroupId) -> bool,
         may_take: impl Fn(GroupId) -> bool,
     ) -> Option<Shift> {
+        self.shift_among(&self.staying, may_give, may_take)
+    }
+
+    /// As `next_shift`, but the `short` groups are given nothing, and a drain shares their part among the others.
+    pub(super) fn next_shift_around(
+        &self,
+        short: &[GroupId],
+        may_give: impl Fn(GroupId) -> bool,
+        may_take: impl Fn(GroupId) -> bool,
+    ) -> Option<Shift> {
+        let mut staying = self.staying.clone();
+        staying.retain(|(group, _)| self.leaving.is_empty() || !short.contains(group));
+        self.shift_among(&staying, may_give, |group| !short.contains(&group) && may_take(group))
+    }
+
+    fn shift_among(
+        &self,
+        staying: &[(GroupId, u64)],
+        may_give: impl Fn(GroupId) -> bool,
+        may_take: impl Fn(GroupId) -> bool,
+    ) -> Option<Shift> {
         match self.measure {
             Measure::Whole => {
-                let (&(donor, _), &(recipient, _)) = self.leaving.first().zip(self.staying.first())?;
+                let (&(donor, _), &(recipient, _)) = self.leaving.first().zip(staying.first())?;
                 let whole = Shift { donor, recipient, bytes: None, draining: true, bytes_max: 0 };
                 (may_give(donor) && may_take(recipient)).then_some(whole)
             }
-            Measure::Hashes => Shift::plan(&self.staying, &self.leaving, 1, may_give, may_take),
-            Measure::Bytes => Shift::plan(&self.staying, &self.leaving, MOVE_BYTES_MIN, may_give, may_take),
+            Measure::Hashes => Shift::plan(staying, &self.leaving, 1, may_give, may_take),
+            Measure::Bytes => Shift::plan(staying, &self.leaving, MOVE_BYTES_MIN, may_give, may_take),
         }
     }
 

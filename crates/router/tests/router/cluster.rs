@@ -219,6 +219,15 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().store.apply_entry(&batch.into_entry()).unwrap();
     }
 
+    /// It is for a cluster whose routers were configured with an older format.
+    pub(crate) fn upgrade_routers(&mut self) {
+        for router in 0..ROUTERS {
+            self.configs[router].newest_format = NEWEST_FORMAT;
+            self.restart_router(router);
+        }
+        self.pass(1500);
+    }
+
     /// Its terms leap to the wall clock, in microseconds.
     pub(crate) fn vouch_for(&mut self, id: GroupId, old: MemoryStore) {
         let group = self.groups.get_mut(&id).unwrap();

@@ -2,6 +2,7 @@
 
 mod advances;
 mod anchors;
+mod arrivals;
 mod background;
 mod backlogs;
 mod batches;

@@ -6,15 +6,19 @@
 //! A group that has forgotten the shard key has no listing by it either. So its sweep goes through every document, and lists them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::{Collection, CollectionId, KeySpan, Term, Timestamp};
 
+use crate::base::wait::Wait;
 use crate::data::Data;
 use crate::data::orphan_ranges::Sweep;
 use crate::data::walk::Walk;
 use crate::env::Env;
 use crate::log::Log;
+
+const SWEEP_PAUSE: Duration = Duration::from_millis(5);
 
 impl Data {
     /// For the keys that the group has, and that `next` gives to others without its having handed them over.
@@ -42,6 +46,18 @@ impl Data {
             sweeps.push(Sweep { keys: no_keys, rest: Walk::over_all(next.id) });
         }
         sweeps
+    }
+
+    /// The group may also have forgotten that keys came back, and still have its orphans from before. Those must be gone before
+    /// `next` would show them, as they are before any move brings keys back.
+    pub(crate) fn await_forgotten_returns(&self, env: &Env, next: &Collection) -> Result<(), Wait> {
+        let held = self.collections.live(next.id).filter(|_| env.term().was_vouched_since(Term(0)) && !next.dropped);
+        let mut sweeps = held.iter().flat_map(|held| &held.orphan_ranges.sweeps);
+        // A sweep that has stopped must not keep the whole group from serving.
+        if self.sweeps.contains(next.id) && sweeps.any(|it| next.ownership.includes_among(env.group(), &it.keys)) {
+            return Err(Wait::Until(env.now().instant + SWEEP_PAUSE));
+        }
+        Ok(())
     }
 
     pub(crate) fn sweep_departures(&mut self, env: &Env, log: &mut Log, id: CollectionId, sweeps: Vec<Sweep>) {

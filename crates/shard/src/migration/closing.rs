@@ -37,7 +37,10 @@ impl Migrations {
                     || if env.disk_full() { !held.orphan_ranges.inbound.is_empty() } else { !held.orphan_ranges.is_tidy() }
                     || moves.iter().any(|it| it.from == env.group())
             });
-            if is_needed || env.now().instant - self.primary_since < ROUTERS_HEARD_WITHIN {
+            if is_needed
+                || !data.kept_ranges().list().is_empty()
+                || env.now().instant - self.primary_since < ROUTERS_HEARD_WITHIN
+            {
                 return false;
             }
             data.close(log);

@@ -26,6 +26,7 @@ use crate::env::Env;
 use crate::env::budget::STEP_WORK_MAX;
 use crate::ledger::Ledger;
 use crate::log::Log;
+use crate::migration::arrival::Arrivals;
 use crate::migration::export::cut_short;
 use crate::migration::{DISK_PAUSE, Migrations};
 use crate::schedule::Scheduler;
@@ -38,6 +39,7 @@ pub(crate) fn receive(
     env: &Env,
     log: &mut Log,
     data: &mut Data,
+    arrivals: &mut Arrivals,
     migration_attempt: MigrationAttempt,
     keys: &KeySpan,
 ) -> Result<Option<Tally>> {
@@ -51,6 +53,12 @@ pub(crate) fn receive(
         }),
         None => {
             held.has_built_indexes()?;
+            if data.kept_ranges().meet(held.id(), keys) {
+                let message =
+                    "these keys are kept here for a member of their owner that is behind: start it, or replace it";
+                return Err(fail(Code::UnsatisfiableWriteConcern, message));
+            }
+            arrivals.admit(env, migration_attempt)?;
             if held.orphan_ranges.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
                 return Ok(None);
             }
@@ -162,7 +170,7 @@ impl Migrations {
     }
 
     /// Safe to repeat, as it is by a second copy of the request. With no `prefetcher` it waits for the disk.
-    pub(super) fn import_document(
+    fn import_document(
         &mut self,
         env: &mut Env,
         log: &mut Log,
@@ -215,7 +223,7 @@ impl Migrations {
 }
 
 /// For a batch of documents.
-pub(super) fn await_room(env: &mut Env, log: &Log, held: &CollectionState) -> Result<(), Wait> {
+fn await_room(env: &mut Env, log: &Log, held: &CollectionState) -> Result<(), Wait> {
     let has_room = env.admits_step(Background::Import, log.store_lag()) && held.compile(false, &WorkMeter::start());
     has_room.then_some(()).ok_or(Wait::Until(env.now().instant + RETRY_PAUSE))
 }

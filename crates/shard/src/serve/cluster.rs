@@ -1,6 +1,6 @@
 //! Serving the requests that are about no one collection's documents: global indexes, epochs, clocks and enrolment.
 
-use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, request};
+use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, VersionGate, request};
 use waybill_storage::Store;
 
 use crate::base::halt::Result;
@@ -15,7 +15,7 @@ use crate::txn::{Transactions, Waiters, one_round};
 pub(super) fn serve_cluster(
     env: &Env,
     log: &mut Log,
-    data: &Data,
+    data: &mut Data,
     ledger: &mut Ledger,
     txns: &mut Transactions,
     waiters: &mut impl Waiters,
@@ -37,6 +37,8 @@ pub(super) fn serve_cluster(
         }
         ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
             let version = version::raise(store, log, env.config().required_format, *at_least)?;
+            // Finalising waits until no range is kept, so only an old disk that was vouched for can have one.
+            data.release_kept(log, |_| VersionGate::WHOLE_ARRIVALS.is_open_at(version));
             (Reply::Version(version), if Rule::ReplicateVersion.holds() { Safety::Fresh } else { Safety::Now })
         }
         #[cfg(feature = "next-format")]

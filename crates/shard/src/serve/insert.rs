@@ -26,13 +26,17 @@ const PASSED_TWINS_ROWS_MAX: usize = 8192;
 /// which the donor will not send again. That may be of a document since deleted, so it is no duplicate yet either.
 /// Nor is one that has arrived since a transaction's snapshot: it may be what that deleted in the donor. And a
 /// transaction may not write over one that has left since, which its own reads must still find here.
-fn is_taken(env: &Env, context: Context<'_>, latest: &Version) -> Result<bool> {
+fn is_taken(env: &Env, data: &Data, context: Context<'_>, latest: &Version) -> Result<bool> {
     match &latest.body {
-        Some(body) if context.collection.is_arriving(body) || context.has_moved(body) => {
+        Some(body) if is_needed_copy(data, context, body) || context.has_moved(body) => {
             Err(await_migration(env, context))
         }
         body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
     }
+}
+
+fn is_needed_copy(data: &Data, context: Context<'_>, body: &[u8]) -> bool {
+    context.collection.is_arriving(body) || data.kept_ranges().have_document(context.collection, body)
 }
 
 /// For an insert that cannot go on until a migration has dealt with another document with its `_id`.
@@ -158,10 +162,10 @@ fn claim_place(
     let occupant = match txns.own_writes(context.attempt).and_then(|own| own.edits.get(place)) {
         Some(edit) => edit.after.clone(),
         // It has another shard key, so a twin can go beside it. It may be this very document's copy, which no wait would remove.
-        None if may_be_twin && latest.body.as_ref().is_some_and(|it| context.collection.is_arriving(it)) => {
+        None if may_be_twin && latest.body.as_ref().is_some_and(|it| is_needed_copy(data, context, it)) => {
             latest.body.clone()
         }
-        None if is_taken(env, context, &latest)? => latest.body.clone(),
+        None if is_taken(env, data, context, &latest)? => latest.body.clone(),
         None => None,
     };
     Ok((latest, occupant))

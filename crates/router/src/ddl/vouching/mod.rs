@@ -5,10 +5,10 @@
 //!
 //! Any router may do it, several at once, and from any point. The catalog notes that it has been done.
 
-mod arrivals;
 mod catalog;
 mod creations;
 mod group;
+mod lost_arrivals;
 mod removals;
 
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::trusted;
 use waybill_protocol::{Collection, CollectionId, GroupId, Install, Term, Timestamp};
 
+pub(super) use self::lost_arrivals::unless_range_lost;
 use super::{Chore, Ddl, HOLDINGS_PER_PAGE};
 use crate::error::Cause;
 use crate::runtime::lock;

@@ -4,7 +4,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use waybill_protocol::{
-    Attempt, DefinitionRequest, Effort, Failure, GroupId, Instant, Reply, Request, RouterMessage, Stall, Transfer,
+    Attempt, DefinitionRequest, Effort, Failure, GroupId, Instant, Keeping, Reply, Request, RouterMessage, Stall,
+    Transfer,
 };
 
 use super::Watch;
@@ -67,7 +68,7 @@ impl Flight {
     pub(super) fn is_routed(&self) -> bool {
         let RouterMessage::Request { request, .. } = &self.message else { return false };
         matches!(request, Request::Definition(DefinitionRequest::TallyNow(_) | DefinitionRequest::TallyAt(_)))
-            || matches!(request, Request::Transfer(step) if matches!(**step, Transfer::Offer(_) | Transfer::Receive(_)))
+            || matches!(request, Request::Transfer(step) if matches!(**step, Transfer::Offer(_) | Transfer::Receive(_) | Transfer::Keeping(Keeping::NoteCopied(_))))
             || request.collection().is_some_and(|collection| !collection.id.is_system())
     }
 
