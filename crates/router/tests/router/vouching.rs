@@ -107,16 +107,60 @@ fn a_group_that_forgot_its_shard_key_still_moves_every_document() {
 }
 
 #[test]
-fn a_unique_index_that_cannot_be_built_again_is_dropped() {
-    let mut cluster = Cluster::new(1);
-    let unique = || rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true };
-    (0..2).for_each(|site| put(&mut cluster, 0, rawdoc! { "_id": site, "site": site, "count": 0 }));
+fn a_unique_index_that_the_old_disk_breaks_stays_and_stops_that_groups_writes() {
+    let mut cluster = Cluster::with_stock();
+    let unique = || rawdoc! { "key": { "site": 1, "count": 1 }, "name": "count", "unique": true };
+    let delete = || WriteOp::Delete { query: query(rawdoc! { "_id": 7, "site": 0 }), multi: false, image: false };
+    let add_one = |cluster: &mut Cluster, site: i32| {
+        let write =
+            async move |it: Client| it.write(insert(rawdoc! { "_id": 8 + site, "site": site, "count": 0 })).await;
+        cluster.run(1, write).unwrap_err().cause.code
+    };
+    put(&mut cluster, 0, rawdoc! { "_id": 7, "site": 0, "count": 0 });
     forgetting(&mut cluster, G0, |cluster| {
-        cluster.run(0, async |client| client.write(add(1, 1)).await).unwrap();
+        cluster.run(0, async move |it| it.write(delete()).await).unwrap();
         index(cluster, unique()).unwrap();
     });
+    for _ in 0..2 {
+        assert_eq!([0, 1].map(|site| add_one(&mut cluster, site)), [Code::IndexBuildAborted, Code::DuplicateKey]);
+        cluster.pass(1000);
+        cluster.elect(G0);
+    }
+    assert_eq!(cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap_err().cause.code, Code::IndexBuildAborted);
+    assert_eq!(cluster.try_to_move(crate::arrivals::site(0), "g1"), Err(Code::IndexBuildAborted));
+    assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 0, "count": 0 }), [0, 7]);
+
+    cluster.run(0, async move |it| it.write(delete()).await).unwrap();
+    cluster
+        .run(0, async |it| it.begin().await?.drop_indexes(STOCK, IndexChoice::Names(vec!["count".into()])).await)
+        .unwrap();
+    index(&mut cluster, unique()).unwrap();
+    assert_eq!(add_one(&mut cluster, 0), Code::DuplicateKey);
+}
+
+#[test]
+fn no_duplicate_gets_in_while_a_unique_index_is_built_again() {
+    let mut cluster = Cluster::new(1);
+    let documents = (0..20_000).map(|id| insert(rawdoc! { "_id": id, "label": id })).collect();
+    cluster.run(0, async |client| client.write_all(documents, true).await).unwrap();
+    let unique = rawdoc! { "key": { "label": 1 }, "name": "label", "unique": true };
+    forgetting(&mut cluster, G0, |cluster| _ = index(cluster, unique).unwrap());
+    let again = cluster.run(1, async |it| it.write(insert(rawdoc! { "_id": -1, "label": 19_999 })).await);
+    assert_eq!(again.unwrap_err().cause.code, Code::DuplicateKey);
+}
+
+#[test]
+fn another_index_that_cannot_be_built_again_is_dropped() {
+    let mut cluster = Cluster::new(1);
+    let parallel = || rawdoc! { "key": { "label": 1, "bays": 1 }, "name": "label" };
+    put(&mut cluster, 0, rawdoc! { "_id": 0, "label": [1], "bays": [1] });
+    forgetting(&mut cluster, G0, |cluster| {
+        let delete = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+        cluster.run(0, async |client| client.write(delete).await).unwrap();
+        index(cluster, parallel()).unwrap();
+    });
     cluster.pass(1000);
-    assert_eq!(index(&mut cluster, unique()).unwrap_err().cause.code, Code::DuplicateKey);
+    assert_eq!(index(&mut cluster, parallel()).unwrap_err().cause.code, Code::CannotIndexParallelArrays);
 }
 
 #[test]
