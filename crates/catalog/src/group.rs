@@ -31,6 +31,8 @@ pub struct GroupEntry {
     pub key_zones: BTreeSet<String>,
     /// With those that it has left, whose values may still be in its receipts and its change history.
     pub key_zones_ever: BTreeSet<String>,
+    /// It rises with each change to either, and so tells whether the group's own copy of them is the later.
+    pub key_zones_revision: u32,
 }
 
 /// How far a group is on its way out. Only `Draining` can be undone.
@@ -104,6 +106,9 @@ impl GroupEntry {
         if self.membership_term.0 > 0 {
             document.append(bson::cstr!("roster_term"), self.membership_term.0.cast_signed());
         }
+        if self.key_zones_revision > 0 {
+            document.append(bson::cstr!("key_zones_revision"), i64::from(self.key_zones_revision));
+        }
         document
     }
 
@@ -124,6 +129,7 @@ impl GroupEntry {
             standing: standing.ok_or_else(|| malformed("standing"))?,
             key_zones: names("key_zones")?,
             key_zones_ever: names("key_zones_ever")?,
+            key_zones_revision: number(document, "key_zones_revision").unwrap_or(0),
         })
     }
 }

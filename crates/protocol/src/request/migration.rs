@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keeping, pairs};
 use crate::{
-    Backlog, Collection, CollectionId, CollectionRef, KeySpan, MigrationAttempt, MigrationBatch, Placement, Recipient,
-    Reply, Request, RouterId, Sample, Step, Tally, Term, Timestamp, Transferred, Usage,
+    Backlog, Collection, CollectionId, CollectionRef, KeySpan, KeyZones, MigrationAttempt, MigrationBatch, Placement,
+    Recipient, Reply, Request, RouterId, Sample, Step, Tally, Term, Timestamp, Transferred, Usage,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub enum Transfer {
     Keeping(Keeping),
     FindLostRanges(FindLostRanges),
     AcceptLostRanges(AcceptLostRanges),
+    CopyKeyZones(CopyKeyZones),
 }
 
 pairs! {
@@ -51,7 +52,12 @@ pairs! {
     ListUsage -> Usage { Reply::Transferred(Transferred::Usage(it)) => it }
     FindLostRanges -> Vec<KeySpan> { Reply::Transferred(Transferred::Lost(it)) => it }
     AcceptLostRanges -> () { Reply::Done => () }
+    CopyKeyZones -> KeyZones { Reply::Transferred(Transferred::KeyZones(it)) => it }
 }
+
+/// The group keeps this copy unless it has a later one, and answers with whichever it keeps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyKeyZones(pub KeyZones);
 
 /// Asks a vouched group which of its keys in this definition came by a move that is later than its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,11 +3,15 @@
 //! Invariant: once a change has returned, no move that it forbids can end. A change of ranges calls such moves off in its own
 //! write to the entry. A change of groups is stored first and then lists the moves, while a move is stored first and then
 //! lists the groups, before it sends anything. So one of the two sees the other.
+//!
+//! Each group keeps a copy of its zones. A catalog that was vouched for takes back those that it forgot, before any range of a zone moves.
 
-use bson::{cstr, rawdoc};
+use std::collections::BTreeSet;
+
+use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{Document, GroupId, request};
+use waybill_protocol::{Document, GroupId, KeyZones, VersionGate, request};
 
 use super::global::Builder;
 use super::{Ddl, unfinished};
@@ -24,17 +28,22 @@ impl Operation {
         let group = group.to_owned();
         self.change(zone, async move |worker, zone| {
             check_name(zone)?;
+            worker.reconcile(GroupId::CATALOG).await?;
             let groups = worker.load_groups().await?;
             let GroupEntry { id, key_zones_ever, .. } = named(&groups, &group)?;
             if key_zones_ever.len() >= ZONES_MAX && !key_zones_ever.contains(zone) {
                 return Err(Cause::new(Code::BadValue, format!("a group may be put in {ZONES_MAX} zones")));
             }
-            let update =
-                |it| worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, it);
+            let update = async |change| {
+                let (filter, change) = (rawdoc! { "_id": i64::from(id.0) }, worker.revising_zones(change).await?);
+                worker.replace_in_catalog(SystemCollection::Groups, filter, change).await
+            };
             // Its receipts are guarded before it can be given any of the zone's keys, wherever this router dies.
             update(rawdoc! { "$addToSet": { "key_zones_ever": zone } }).await?;
             worker.count_key_zones(named(&worker.load_groups().await?, &group)?).await?;
-            update(rawdoc! { "$addToSet": { "key_zones": zone } }).await.map(drop)
+            worker.exchange_key_zones(*id).await?;
+            update(rawdoc! { "$addToSet": { "key_zones": zone } }).await?;
+            worker.exchange_key_zones(*id).await.map_err(unfinished)
         })
         .await
     }
@@ -43,8 +52,10 @@ impl Operation {
         let group = group.to_owned();
         self.change(zone, async move |worker, zone| {
             check_name(zone)?;
+            worker.reconcile(GroupId::CATALOG).await?;
             let id = worker.leave_key_zone(&group, zone).await?;
-            worker.call_off_all(&|running| running.recipient == id).await.map_err(unfinished)
+            worker.call_off_all(&|running| running.recipient == id).await.map_err(unfinished)?;
+            worker.exchange_key_zones(id).await.map_err(unfinished)
         })
         .await
     }
@@ -127,6 +138,7 @@ impl Operation {
 impl Ddl {
     async fn leave_key_zone(&self, name: &str, zone: &str) -> Result<GroupId, Cause> {
         let (in_zone, leave) = (rawdoc! { "key_zones": zone }, rawdoc! { "$pull": { "key_zones": zone } });
+        let leave = self.revising_zones(leave).await?;
         loop {
             let groups = self.load_groups().await?;
             let GroupEntry { id, key_zones, .. } = named(&groups, name)?;
@@ -146,6 +158,49 @@ impl Ddl {
                 self.leave_if(*id, &in_zone, leave.clone(), is_unused).await?;
             }
         }
+    }
+
+    async fn revising_zones(&self, mut change: RawDocumentBuf) -> Result<RawDocumentBuf, Cause> {
+        if self.is_open(VersionGate::KEY_ZONE_COPIES).await? {
+            change.append(cstr!("$inc"), rawdoc! { "key_zones_revision": 1_i64 });
+        }
+        Ok(change)
+    }
+
+    /// Leaves the group and its entry both with the later of their two copies.
+    pub(super) async fn exchange_key_zones(&self, group: GroupId) -> Result<(), Cause> {
+        if !VersionGate::KEY_ZONE_COPIES.is_open_at(self.cluster_version().await?) {
+            return Ok(());
+        }
+        let id = i64::from(group.0);
+        while let Some(listed) = self.load_groups().await?.into_iter().find(|it| it.id == group) {
+            let GroupEntry { key_zones: present, key_zones_ever: ever, key_zones_revision: revision, .. } = listed;
+            let is_uncounted = revision == 0 && !ever.is_empty();
+            let kept = self.transfer(group, request::CopyKeyZones(KeyZones { revision, present, ever })).await?;
+            if kept.revision > revision {
+                let names = |zones: &BTreeSet<String>| RawArrayBuf::from_iter(zones.iter().map(String::as_str));
+                let later = i64::from(kept.revision);
+                let earlier = rawdoc! { "_id": id, "key_zones_revision": { "$not": { "$gte": later } } };
+                let fields = rawdoc! {
+                    "key_zones": names(&kept.present), "key_zones_ever": names(&kept.ever), "key_zones_revision": later,
+                };
+                if self.replace_in_catalog(SystemCollection::Groups, earlier, rawdoc! { "$set": fields }).await? {
+                    let group = GroupEntry::name_of(group);
+                    tracing::warn!(
+                        group,
+                        "the catalog had forgotten a change of key zones, and has taken it from the group"
+                    );
+                    self.load_groups().await?;
+                }
+            } else if is_uncounted {
+                // It was given these zones before the upgrade was finalised.
+                let first = self.revising_zones(RawDocumentBuf::new()).await?;
+                self.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": id }, first).await?;
+                continue;
+            }
+            break;
+        }
+        Ok(())
     }
 
     pub(super) async fn count_key_zones(&self, group: &GroupEntry) -> Result<(), Cause> {

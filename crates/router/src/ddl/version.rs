@@ -74,7 +74,11 @@ impl Ddl {
             self.raise_group(group.id, version).await?;
             self.park(HoldPoint::FinalizeLogged, &[]).await;
         }
-        self.record_version(version).await
+        self.record_version(version).await?;
+        for group in self.load_groups().await?.iter().filter(|it| !it.key_zones_ever.is_empty()) {
+            self.exchange_key_zones(group.id).await?;
+        }
+        Ok(())
     }
 
     /// For a group that may have been vouched for on a disk from before finalising. Every build was checked then, and some member may

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::{GroupId, NEWEST_FORMAT};
 use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
+use crate::vouching::forgetting;
 
 const PARCELS: &str = "freight.parcels";
 
@@ -113,4 +115,46 @@ fn a_dropped_collections_history_goes_by_the_zones_that_it_had() {
     assert_eq!(history_of_dropped_parcels(&[], &[]), Ok(3));
     assert_eq!(history_of_dropped_parcels(&both, &["eu", "hot"]), Ok(3));
     assert_eq!(history_of_dropped_parcels(&both[..1], &["eu", "hot"]), Err(Code::ChangeStreamHistoryLost));
+}
+
+fn zones_of_groups(cluster: &mut Cluster) -> Vec<Vec<String>> {
+    cluster.pass(2000);
+    on(cluster, async |it| it.list_groups().await).into_iter().map(|group| group.key_zones).collect()
+}
+
+#[test]
+fn a_vouched_catalog_takes_back_the_zones_that_groups_joined_and_left() {
+    let mut cluster = with_zones(&[("g0", "eu"), ("g1", "eu")], Some(Duration::from_millis(100)));
+    shard_into(&mut cluster, &["eu"]);
+    forgetting(&mut cluster, GroupId::CATALOG, |cluster| {
+        on(cluster, async |it| it.add_group_to_key_zone("g2", "eu").await);
+        on(cluster, async |it| it.remove_group_from_key_zone("g0", "eu").await);
+        on(cluster, async |it| it.remove_group_from_key_zone("g1", "eu").await);
+        cluster.pass(3000);
+    });
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+    cluster.run(0, async |it| it.begin().await?.move_range(PARCELS, range, "g0").await).unwrap_err();
+    assert_eq!(zones_of_groups(&mut cluster), [vec![], vec![], vec!["eu"]]);
+    assert_eq!(on(&mut cluster, async |it| it.locate(PARCELS, &[bytes(rawdoc! { "site": 0 })]).await), ["g2"]);
+}
+
+#[test]
+fn a_vouched_group_does_not_take_the_catalog_back_and_learns_its_zones_again() {
+    let mut cluster = with_zones(&[("g0", "eu")], None);
+    forgetting(&mut cluster, GroupId::CATALOG, |cluster| {
+        forgetting(cluster, G0, |cluster| on(cluster, async |it| it.add_group_to_key_zone("g0", "uk").await));
+        assert_eq!(zones_of_groups(cluster)[0], ["eu", "uk"]);
+    });
+    assert_eq!(zones_of_groups(&mut cluster)[0], ["eu", "uk"]);
+}
+
+#[test]
+fn finalising_gives_groups_the_zones_that_they_were_in_before() {
+    let mut cluster = Cluster::configured(1, |config| Config { newest_format: 31, ..config });
+    forgetting(&mut cluster, GroupId::CATALOG, |cluster| {
+        on(cluster, async |it| it.add_group_to_key_zone("g0", "eu").await);
+        cluster.upgrade_routers();
+        on(cluster, async |it| it.finalize_upgrade(NEWEST_FORMAT.into()).await);
+    });
+    assert_eq!(zones_of_groups(&mut cluster), [["eu"]]);
 }

@@ -98,6 +98,10 @@ impl Ddl {
                 _ => self.reconcile_group(group).await?,
             }
             self.restore_version(group).await?;
+            let zoned = if group == GroupId::CATALOG { self.groups_that_remain().await? } else { vec![group] };
+            for group in zoned {
+                self.exchange_key_zones(group).await?;
+            }
             self.resume_recording(group).await?;
             let (term, ended_at) = (term.0.cast_signed(), self.tick().0.cast_signed());
             let note = rawdoc! { "_id": id.as_str(), "term": term, "ended_at": ended_at };
