@@ -24,6 +24,6 @@ the documents. Our test then lost them all: a move's own `Install` came first, a
 **Cost.** A vouched group serves only once a router has reached the catalog, with a few requests for each collection. Its global indexes are rebuilt even if its disk was current.
 Ever after, a definition that it lacks is checked with the catalog before it is installed. A cluster that was vouched for under 0.3.0 is reconciled once, at its upgrade. None of this was measured.
 
-**What is left.** A router of format 30 holds nothing back. Nor does one that hears of the new term late, through a relay. A recipient that forgot a move has lost that range.
+**What is left.** A router of format 30 holds nothing back. Nor does one that hears of the new term late, through a relay. A recipient that forgot a move [now refuses that collection](ranges-arrive-on-every-disk.md).
 A collection whose making the catalog forgot stays forgotten. If no group has a copy that accounts for the latest owners, the collection and every backup fail until it is dropped.
 An estimated count is too high while a forgotten range is swept.

@@ -19,3 +19,5 @@ of the old disk's documents too; a router then logs that it is incomplete. The n
 
 **Tests.** `a_refill_takes_the_place_of_what_the_old_disk_had` and `a_later_index_that_cannot_hold_the_range_is_dropped` in
 `crates/router/tests/router/kept_ranges.rs`, and the script, also with `VARIANT=back`.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `a_later_unique_index_holds_over_a_range_that_was_given_up` now has the story.

@@ -1,6 +1,6 @@
 # A vouched group deletes the last copies of a range that came back
 
-*2027-01-09 · lost-groups · open*
+*2027-01-09 · lost-groups · fixed*
 
 **Found by** the independent check of the last fixes, 2027-01-09. 0.3.0 keeps no copies, and so loses the range too.
 
@@ -11,3 +11,5 @@
 **Not attempted.** It was found after the server had been frozen for its last checks. Setting the store aside first, as for a forgotten departure, would leave them to `waybill given-up`.
 
 **Test.** The script.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `a_group_that_forgot_a_ranges_return_shows_none_of_its_orphans` now has the story.

@@ -18,3 +18,5 @@ A sweep that has stopped at a document that it cannot delete is not waited for, 
 
 **Test.** `a_group_that_forgot_the_ranges_return_shows_none_of_what_it_had_kept` in `crates/router/tests/router/kept_ranges.rs`, and the script.
 It replaces `a_donor_that_forgot_the_ranges_return_counts_it_as_its_own`, which asserted the bug.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `a_group_that_forgot_a_ranges_return_shows_none_of_its_orphans` now has the story.

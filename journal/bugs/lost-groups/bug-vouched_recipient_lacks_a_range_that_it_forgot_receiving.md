@@ -37,3 +37,5 @@ The first build left the refilled documents as new versions and nothing more, so
 A donor with no primary is not waited for if some definition has reached the vouched group first. A document that a later index refuses is left out, with an error in the log. A document that was deleted during the move can come back, if the old disk has part of the copy.
 
 **Tests.** `crates/router/tests/router/kept_ranges.rs`, and the script of this name.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `no_range_enters_a_group_that_has_a_member_down` now has the story.

@@ -11,3 +11,5 @@
 **Fix.** A binary search finds the starts within it. The script then measures 1%. No cost. 693537af then removed that search altogether. The review has since lost that search altogether, because the install that brings keys back now releases the range itself.
 
 **Test.** The script, which measures processor time, and so is run only by the drill.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. The script has 0.4.0 make the moves, and upgrades the donor.

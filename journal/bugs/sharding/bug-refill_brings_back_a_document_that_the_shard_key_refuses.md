@@ -14,3 +14,5 @@ document was back, and every backup exited 1.
 **Cost.** If a client had mended the document, and not deleted it, the mending is among the forgotten writes, and the document is missing.
 
 **Test.** `a_document_that_a_later_shard_key_refuses_is_left_out` in `crates/router/tests/router/kept_ranges.rs`, and the script.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `a_group_that_never_heard_of_the_collection_refuses_it_too` now has the story.

@@ -11,3 +11,5 @@ another shard key. If that member is vouched for, the range comes back without t
 
 **What is left to try.** No fix has been tried. The insert could take a twin's place while the orphan is kept. That changes ordinary inserts
 after ordinary moves, so it needs the simulator and a check of its own.
+
+**Superseded on 2027-01-10.** [Donors keep no ranges any more](../../decisions/ranges-arrive-on-every-disk.md), and such a move is refused. `a_range_is_refused_though_some_of_it_moved_back_or_its_donor_has_gone` now has the story.
