@@ -31,7 +31,8 @@ impl Operation {
     /// since a router may be slow to hear. Those that are old already keep whatever receipts they have left.
     pub(crate) async fn make_old(&self, highest: Vec<TransactionId>) -> Result<(), Cause> {
         self.worker.load_groups().await?;
-        if !self.worker.group_incarnations().has_successors() {
+        // A vouched group that has lost some ranges has no successor. Then only the groups' bars keep a repeat out.
+        if self.worker.directory().losses().is_empty() {
             return Err(Cause::new(Code::IllegalOperation, "this cluster has not accepted the loss of any group"));
         }
         let mut unheard = Vec::new();
