@@ -427,3 +427,23 @@ fn sharding_spreads_over_the_groups_that_have_all_their_members() {
     cluster.lose(|group: GroupId, _| if group == G1 { Lose::Request } else { Lose::Nothing });
     assert_eq!(cluster.read_all(), Ok(vec![0, 1, 2]));
 }
+
+#[test]
+fn a_transaction_takes_a_document_from_a_moving_range_to_its_recipient() {
+    let mut cluster = Cluster::new(3).with_pallets();
+    let is_note = |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::Keeping(_)));
+    cluster.lose(move |_, request| if is_note(request) { Lose::Request } else { Lose::Nothing });
+    let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+    cluster.pass(300);
+    let delete = |id| WriteOp::Delete { query: query(rawdoc! { "_id": id, "site": 0 }), multi: false, image: false };
+    let upsert = update(rawdoc! { "_id": 61, "site": 1 }, rawdoc! { "$set": { "count": 0 } }, true, false);
+    let arrive = || insert(rawdoc! { "_id": 60, "site": 1 });
+    let token = cluster.write_in(1, id(1), vec![delete(60), arrive(), delete(61), upsert]).unwrap();
+    cluster.commit(1, id(1), Some(token)).unwrap();
+    assert_eq!(cluster.write_in(1, id(2), vec![arrive()]).unwrap_err().cause.code, Code::DuplicateKey);
+    assert!(!moving.is_done());
+    cluster.heal();
+    cluster.elect(G1);
+    cluster.finish(moving).unwrap();
+    assert_eq!((cluster.read_all(), ids(&mut cluster, 2, rawdoc! { "site": 1 })), (Ok(all_ids()), vec![1, 60, 61]));
+}

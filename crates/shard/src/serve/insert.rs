@@ -91,15 +91,19 @@ pub(super) fn insert(
     let is_duplicate =
         |other: &Document| !may_be_twin || collection.shard_key_of(other) == collection.shard_key_of(&document);
     let duplicate = || duplicate_id(&collection, &document);
-    let (before, occupant) = claim_place(env, log, data, txns, context, first, may_be_twin)?;
-    if occupant.as_ref().is_some_and(is_duplicate) {
+    // A transaction cannot wait for a move's copy to go, and may itself have deleted the original. It goes beside the copy,
+    // and so ends as it would have before the move began.
+    let (before, occupant) =
+        claim_place(env, log, data, txns, context, first, may_be_twin || context.attempt.is_some())?;
+    let is_beside_copy = occupant.as_ref().is_some_and(|it| is_needed_copy(data, context, it));
+    if !is_beside_copy && occupant.as_ref().is_some_and(is_duplicate) {
         return Err(duplicate().into());
     }
     let is_twinned = collection.orphan_ranges.twinned.may_contain(first.encoded_id());
     if !may_be_twin && is_twinned && has_numbered_twin(env, log, data, txns, context, first)? {
         return Err(duplicate().into());
     }
-    if may_be_twin && (is_twinned || occupant.is_some()) {
+    if is_beside_copy || may_be_twin && (is_twinned || occupant.is_some()) {
         let (view, shard_key) = (log.view(context.store), collection.shard_key_of(&document));
         let own = txns.own_writes(context.attempt).map(|own| own.numbered_places(first)).unwrap_or_default();
         for place in listed_places(view, first, &shard_key)?.iter().chain(&own) {
