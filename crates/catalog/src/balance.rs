@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use bson::RawBsonRef;
+use bson::{RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{KeyPattern, Result, trusted};
 use waybill_protocol::{Document, GroupId, KeySpan, Sample};
 
-use crate::layout::{bound, place_of};
+use crate::fields::{number, owned, shared};
+use crate::layout::{bound, fits_in_entry, place_of};
 use crate::{CollectionEntry, Layout, RangeChoice, ZonePart};
 
 /// A group may be this many hundredths above or below the mean.
@@ -65,6 +66,42 @@ impl Shift {
             bytes: Some(bytes),
             draining: false,
             bytes_max: (most - least) * 7 / 8,
+        })
+    }
+}
+
+/// A group that has too much of a collection, and no range whose move would help, since one key is never divided.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Jumbo {
+    pub group: GroupId,
+    /// The group held this much then.
+    pub bytes: u64,
+    /// The shift's, which no cut was under.
+    pub bytes_max: u64,
+    /// Its heaviest shard key is absent if that is too long to store.
+    pub key: Option<Document>,
+}
+
+impl Jumbo {
+    /// Whether another search would find nothing either. `lead` is how far the group is ahead of the emptiest.
+    pub fn still_holds(&self, bytes: u64, lead: u64) -> bool {
+        bytes.abs_diff(self.bytes) <= self.bytes / 16 && lead * 3 / 4 <= self.bytes_max
+    }
+
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        let mut document =
+            rawdoc! { "group": i64::from(self.group.0), "bytes": self.bytes as i64, "bytesMax": self.bytes_max as i64 };
+        self.key.iter().for_each(|key| document.append(cstr!("key"), owned(key)));
+        document
+    }
+
+    pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
+        let document = value.as_document()?;
+        Some(Self {
+            group: GroupId(number(document, "group").ok()?),
+            bytes: number(document, "bytes").ok()?,
+            bytes_max: number(document, "bytesMax").ok()?,
+            key: document.get_document("key").ok().map(shared),
         })
     }
 }
@@ -153,6 +190,11 @@ impl Layout {
         }
     }
 
+    pub fn heaviest_key(&self, samples: &[Sample]) -> Result<Option<Document>> {
+        let heaviest = self.weigh(samples)?.0.into_values().max_by_key(|(_, bytes)| *bytes);
+        Ok(heaviest.map(|(key, _)| key).filter(|key| fits_in_entry(trusted(key))))
+    }
+
     /// Where to split those of a group's ranges that hold more than `bytes_max`, into pieces of about half that.
     pub fn split_points(&self, group: GroupId, samples: &[Sample], bytes_max: u64) -> Result<Vec<Document>> {
         let (weights, starts, mut points) = (self.weigh(samples)?, self.encoded_starts()?, Vec::new());
@@ -239,7 +281,6 @@ impl Weights {
 
 #[cfg(test)]
 mod tests {
-    use bson::rawdoc;
     use waybill_protocol::{CollectionId, Timestamp};
 
     use super::*;

@@ -37,7 +37,7 @@ pub use access::{
     ADMIN_DATABASE, Action, CustomRole, Inherited, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User,
     UserName,
 };
-pub use balance::{Cut, Run, Shift};
+pub use balance::{Cut, Jumbo, Run, Shift};
 pub use binding::{Binding, natural_direction};
 pub use buckets::Buckets;
 pub use claim_replicas::ClaimPlacement;

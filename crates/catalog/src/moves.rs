@@ -16,8 +16,8 @@ use waybill_protocol::{
     COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, Ownership, PastMove, Placement, Timestamp,
 };
 
-use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
-use crate::{CollectionEntry, Layout, RangeChoice, Stage};
+use crate::fields::{array_of, group_id, list, list_if_any, malformed, number, owned, shared};
+use crate::{CollectionEntry, Jumbo, Layout, RangeChoice, Stage};
 
 /// A read from before the oldest past move fails, so each is kept for as long as groups keep versions for a cursor.
 const PAST_KEPT_FOR: Duration = Duration::from_secs(48 * 60 * 60);
@@ -47,6 +47,8 @@ pub struct Moves {
     pub even_over: u32,
     /// The groups that are so busy otherwise that the balancer gives them a small share. In order.
     pub spared: Vec<GroupId>,
+    /// The groups that the balancer has given up on. Any router can then tell that no move is to come.
+    pub jumbos: Vec<Jumbo>,
     /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
     pub failure: Option<String>,
     /// The group that it was to leave when it was last renamed, and how often in a row that has been so.
@@ -169,6 +171,10 @@ impl CollectionEntry {
     /// It must then be evened out afresh.
     pub fn sparing(&self, spared: Vec<GroupId>) -> Self {
         Self { moves: Moves { spared, even_over: 0, ..self.moves.clone() }, ..self.revised() }
+    }
+
+    pub fn with_jumbos(&self, jumbos: Vec<Jumbo>) -> Self {
+        Self { moves: Moves { jumbos, ..self.moves.clone() }, ..self.revised() }
     }
 
     pub fn with_failure(&self, failure: String) -> Self {
@@ -308,6 +314,9 @@ impl Moves {
         if let Some((group, renames)) = self.renames_in_drain {
             document.append(cstr!("renamedInDrain"), rawdoc! { "of": i64::from(group.0), "times": i64::from(renames) });
         }
+        if !self.jumbos.is_empty() {
+            document.append(cstr!("jumbos"), array_of(self.jumbos.iter().map(Jumbo::to_document)));
+        }
         if self.missed_turns > 0 {
             document.append(cstr!("missedTurns"), i64::from(self.missed_turns));
         }
@@ -351,6 +360,7 @@ impl Moves {
             cancelled: move_id(document, "cancelled")?,
             by_hand_at: number(document, "byHandAt")?,
             spared: list(document, "spared", group_id)?,
+            jumbos: list_if_any(document, "jumbos", Jumbo::from_value)?,
             even_over: number(document, "evenOver")?,
             renames_in_drain: document.get_document("renamedInDrain").ok().map(renames).transpose()?,
             failure: document.get_str("failure").ok().map(str::to_owned),

@@ -22,6 +22,7 @@ pub(super) struct Census {
     pub(super) holdings: Holdings,
     pub(super) entries: Vec<CollectionEntry>,
     pub(super) date: bson::DateTime,
+    pub(super) cluster_version: u32,
 }
 
 impl Balancer {
@@ -29,7 +30,8 @@ impl Balancer {
     pub(super) async fn census(&self) -> Result<Census, Cause> {
         let groups = self.load_groups().await?;
         let holdings = self.holdings(&groups).await;
-        Ok(Census { groups, holdings, entries: self.list_entries(None).await?, date: self.date() })
+        let (entries, cluster_version) = (self.list_entries(None).await?, self.cluster_version().await?);
+        Ok(Census { groups, holdings, entries, date: self.date(), cluster_version })
     }
 }
 
@@ -86,7 +88,10 @@ impl Census {
 
     /// About how many bytes must move, if the collection is not as the balancer wants it.
     pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
-        let has_next = |outlook: Outlook| outlook.next_shift(|_| true, |_| true).is_some();
+        let has_next = |outlook: Outlook| {
+            let may_give = |group| !entry.moves.jumbos.iter().any(|it| it.group == group && outlook.is_stuck_on(it));
+            outlook.next_shift(may_give, |_| true).is_some()
+        };
         let is_placed =
             |parts: Vec<_>| !parts.iter().any(ZonePart::must_move) && entry.was_evened_over(&takers_of(&parts));
         let is_left_alone = || match entry.is_zoned() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use waybill_catalog::{CollectionEntry, Cut, Layout, RangeChoice, Shift, ZonePart};
+use waybill_catalog::{CollectionEntry, Cut, Jumbo, Layout, RangeChoice, Shift, ZonePart};
 use waybill_protocol::{GroupId, Instant, Sample};
 
 use super::Balancer;
@@ -120,17 +120,22 @@ impl Outlook {
         }
     }
 
-    pub(super) fn size_of(&self, group: GroupId) -> u64 {
+    fn size_of(&self, group: GroupId) -> u64 {
         self.staying.iter().chain(&self.leaving).find(|(other, _)| *other == group).map_or(0, |(_, size)| *size)
     }
 
-    pub(super) fn is_leaving(&self, group: GroupId) -> bool {
-        self.leaving.iter().any(|(other, _)| *other == group)
+    /// Whether its group is still to be given up on. One that is leaving never is.
+    pub(super) fn is_stuck_on(&self, jumbo: &Jumbo) -> bool {
+        let (bytes, least) = (self.size_of(jumbo.group), self.staying.iter().map(|(_, size)| *size).min());
+        self.leaving.iter().all(|(group, _)| *group != jumbo.group)
+            && jumbo.still_holds(bytes, bytes.saturating_sub(least.unwrap_or(0)))
     }
 
-    /// How far the group is ahead of the emptiest.
-    pub(super) fn lead_of(&self, group: GroupId) -> u64 {
-        self.size_of(group).saturating_sub(self.staying.iter().map(|(_, size)| *size).min().unwrap_or(0))
+    /// For a shift that `cut` has found no range for.
+    pub(super) fn jumbo(&self, entry: &CollectionEntry, shift: Shift) -> Result<Jumbo, Cause> {
+        let samples = self.samples.get(&shift.donor).filter(|_| self.measure == Measure::Bytes);
+        let key = samples.map(|samples| entry.layout.heaviest_key(samples)).transpose()?.flatten();
+        Ok(Jumbo { group: shift.donor, bytes: self.size_of(shift.donor), bytes_max: shift.bytes_max, key })
     }
 
     /// The range that best makes the shift, if any helps. It reads about as much of the donor's listing as is to move.

@@ -447,3 +447,21 @@ fn a_transaction_takes_a_document_from_a_moving_range_to_its_recipient() {
     cluster.finish(moving).unwrap();
     assert_eq!((cluster.read_all(), ids(&mut cluster, 2, rawdoc! { "site": 1 })), (Ok(all_ids()), vec![1, 60, 61]));
 }
+
+#[test]
+fn every_router_says_that_balancing_is_over_and_names_the_key_that_cannot_be_divided() {
+    let mut cluster = Cluster::with_balancer(1, ROUND);
+    cluster
+        .run(0, async |it| it.begin().await?.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await)
+        .unwrap();
+    let pallet =
+        |id: i32| insert(rawdoc! { "_id": id, "site": if id < 600 { 7 } else { id }, "notes": "x".repeat(1000) });
+    cluster.run(0, async move |it| it.write_all((0..800).map(pallet).collect(), true).await).unwrap();
+    cluster.add_group(1);
+    cluster.pass(5000);
+    for router in 0..3 {
+        let status = cluster.run(router, async |it| it.begin().await?.balancer_status().await).unwrap();
+        let keys = Vec::from_iter(status.jumbos.into_iter().map(|(namespace, jumbo)| (namespace, jumbo.key)));
+        assert_eq!((status.uneven, keys), (vec![], vec![(STOCK.into(), Some(bytes(rawdoc! { "site": 7 })))]));
+    }
+}

@@ -95,7 +95,13 @@ fn add_local(dir: &Path, target: &Target) -> anyhow::Result<String> {
 /// Whether there is nothing more to wait for.
 fn report_balance(status: &Document) -> anyhow::Result<bool> {
     if status.get_bool("balanced")? {
-        eprintln!("The data is even.");
+        let jumbos = Vec::from_iter(status.get_array("jumbo").into_iter().flatten().filter_map(Bson::as_document));
+        for jumbo in &jumbos {
+            let (group, namespace) = (jumbo.get_str("shard")?, jumbo.get_str("ns")?);
+            let key = jumbo.get_document("key").map_or("one shard key".into(), |key| format!("the shard key {key}"));
+            eprintln!("{group} has more than its share of {namespace}, because {key} cannot be divided.");
+        }
+        eprintln!("The data is {}.", if jumbos.is_empty() { "even" } else { "as even as its shard keys allow" });
         return Ok(true);
     }
     ensure!(status.get_str("mode")? != "off", "the balancer is stopped; send balancerStart to let it move data");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument, doc};
-use waybill_catalog::Action;
+use waybill_catalog::{Action, GroupEntry};
 use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{MoveProgress, Operation, RemovalState, Result};
@@ -94,6 +94,17 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     call.reply.count("orphanSweeps", status.sweeps as u64).array("moves", &status.moves, write_move);
     seconds_left(call.reply, status.time_left);
     write_misplaced(call.reply, &status.misplaced);
+    if !status.jumbos.is_empty() {
+        call.reply.array("jumbo", &status.jumbos, |list, place, (namespace, jumbo)| {
+            list.object(place, |entry| {
+                entry.string("ns", namespace).string("shard", &GroupEntry::name_of(jumbo.group));
+                match &jumbo.key {
+                    Some(key) => entry.document("key", key),
+                    None => entry,
+                };
+            })
+        });
+    }
     Ok(())
 }
 
