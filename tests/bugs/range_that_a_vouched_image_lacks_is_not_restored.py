@@ -21,10 +21,10 @@ def finding():
         pallets = client.freight.pallets
         shard_by_range(client, "freight.pallets", "_id", 100)
         pallets.insert_many({"_id": number} for number in range(200))
-        add_once = {"update": "pallets", "updates": [{"q": {"_id": 70}, "u": {"$inc": {"count": 1}}}]}
-        session = client.start_session()
-        add_once["txnNumber"] = Int64(session._server_session.transaction_id + 1)
-        client.freight.command(dict(add_once), session=session)
+        add_once = {"update": "pallets", "updates": [{"q": {"_id": 70}, "u": {"$inc": {"count": 1}}}], "txnNumber": Int64(1)}
+        retrier = cluster.client()
+        session = retrier.start_session()
+        retrier.freight.command(dict(add_once), session=session)
         backup = back_up(cluster)
         pallets.delete_many({"_id": {"$in": [10, 150]}})
         image = Image(cluster, "g1")
@@ -38,7 +38,7 @@ def finding():
         pallets.delete_one({"_id": 61})
         restored = restore(cluster, backup, "--lost-group", "g1")
         with contextlib.suppress(OperationFailure):
-            client.freight.command(dict(add_once), session=session)
+            retrier.freight.command(dict(add_once), session=session)
         fields = {60: {"is_new": True}, 70: {"count": 1}}
         expected = [{"_id": number, **fields.get(number, {})} for number in range(200) if number not in (10, 61, 150)]
         found = list(pallets.find().sort("_id"))
