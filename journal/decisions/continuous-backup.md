@@ -25,7 +25,7 @@ So each segment lists the outcomes that are possible at its time, and stores how
 
 The reverse, calling a transaction aborted because its events come after the restored time, was left out. It is right only if no other write under that number came earlier, which events cannot show.
 The price is `OutcomeUnknown` for up to one segment's commits. Putting the session and number in every change's row would remove both that and the listing.
-It removed only the first: see [restoring at scale](restoring-at-scale.md), which also has later figures.
+It removed only the first: see [restoring at scale](restoring-at-scale.md), which also has later figures. The listing has since been replaced by [a log of changed outcomes](following-the-ledgers.md).
 
 ## Figures
 

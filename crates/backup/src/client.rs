@@ -3,6 +3,7 @@
 //! Invariant: a command that changes anything is repeated only once its earlier copy is harmless, since a router that is
 //! paused may run that at any later time. The copy's permit is revoked, and an insert is a retryable write besides.
 
+mod courier;
 mod in_flight;
 mod transactions;
 
@@ -16,6 +17,7 @@ use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
 
+pub(crate) use self::courier::Courier;
 pub(crate) use self::in_flight::InFlight;
 use crate::definition::list_names;
 

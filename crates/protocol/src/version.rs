@@ -28,6 +28,8 @@ impl VersionGate {
     pub const JUMBO_KEYS: Self = Self(32);
     /// Each group keeps a copy of its key zones, and the catalog counts their changes.
     pub const KEY_ZONE_COPIES: Self = Self(32);
+    /// A group logs which of its outcomes have changed, for an archive to follow.
+    pub const OUTCOME_LOGS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

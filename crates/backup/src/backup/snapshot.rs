@@ -224,6 +224,6 @@ pub(super) fn holding<T>(deployment: &Deployment, time: Timestamp, work: impl Fn
     work()
 }
 
-fn at(time: Timestamp) -> RawDocumentBuf {
+pub(super) fn at(time: Timestamp) -> RawDocumentBuf {
     rawdoc! {"level": "snapshot", "atClusterTime": time}
 }

@@ -5,7 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::pairs;
-use crate::{ClaimReplica, ClaimRows, GroupId, Outcomes, Reply, Request, SessionId};
+use crate::{
+    ClaimReplica, ClaimRows, CollectionId, Document, GroupId, Outcomes, Reply, Request, SessionId, TransactionId,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecordsRequest {
@@ -17,6 +19,7 @@ pub enum RecordsRequest {
     TakeClaimReplicas(TakeClaimReplicas),
     ListClaims(ListClaims),
     ListHighest(ListHighest),
+    FollowOutcomes(FollowOutcomes),
 }
 
 pairs! {
@@ -39,6 +42,7 @@ pairs! {
     ListHighest -> (Vec<(SessionId, u64)>, Option<Bytes>) {
         Reply::Records(Records::Highest { numbers, resume }) => (numbers, resume),
     }
+    FollowOutcomes -> Option<Box<OutcomeChanges>> { Reply::Records(Records::OutcomeChanges(it)) => it }
 }
 
 /// A group that owns nothing stops taking data and casting votes, for good. The answer is true once nobody needs its
@@ -97,6 +101,33 @@ pub struct ListHighest {
     pub resume: Option<Bytes>,
 }
 
+/// One page of the group's outcome log, from the row `since`. With none, it gives only the row to go on from. There is no
+/// answer if the log does not reach back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowOutcomes {
+    pub since: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutcomeChanges {
+    /// All that are prepared now. Any of them that commits is in the log from `next` on.
+    pub prepared: Vec<TransactionId>,
+    /// As they are now.
+    pub blocks: Vec<Outcomes>,
+    pub documents: Vec<ChangedDocument>,
+    pub next: u64,
+    pub has_more: bool,
+}
+
+/// One of the catalog's documents that speak of outcomes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChangedDocument {
+    pub collection: CollectionId,
+    /// `{_id}`.
+    #[serde(deserialize_with = "crate::well_formed")]
+    pub id: Document,
+}
+
 /// The reply to a `RecordsRequest`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Records {
@@ -119,4 +150,5 @@ pub enum Records {
         numbers: Vec<(SessionId, u64)>,
         resume: Option<Bytes>,
     },
+    OutcomeChanges(Option<Box<OutcomeChanges>>),
 }

@@ -41,31 +41,21 @@ impl Operation {
     /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
     pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
         perform!(self, async {
-            let (time, worker) = (self.snapshot_time().ok(), &self.worker);
+            let (time, admin) = (self.snapshot_time().ok(), Admin::of(&self.worker));
             let (documents, next) = match Place::from_resume(resume)? {
-                Place::Group(group, resume) if time.is_some() => self.list_in_group(group, resume, time).await?,
                 Place::Group(group, resume) => {
-                    let (committed, next) = self.list_in_group(group, resume, None).await?;
-                    (Admin::of(worker).surely_whole(committed).await?, next)
+                    let (mut blocks, next) = self.list_in_group(group, resume, time).await?;
+                    if time.is_none() {
+                        blocks = admin.surely_whole(&blocks).await?;
+                    }
+                    (describe_sessions(&blocks, time.is_none()), next)
                 }
-                Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
-                    Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
-                    None => {
-                        let is_incomplete = worker.may_lack_old_numbers().await?;
-                        let marker = is_incomplete.then(|| unknown_marker(None).into_bytes().into());
-                        (Vec::from_iter(marker), Some(Place::Inherited(String::new())))
+                place => {
+                    let (mut documents, next) = admin.list_documents(place, time).await?;
+                    if next.is_none() {
+                        documents.extend(admin.describe_context().await?);
                     }
-                },
-                Place::Inherited(after) => {
-                    let filter = rawdoc! { "_id": { "$gt": after } };
-                    // A later restore adds commits, and takes marks back, for documents that the snapshot lacks.
-                    let page = worker.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;
-                    match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
-                        Some(last) => {
-                            (Admin::of(worker).allowing_for_losses(page, time).await?, Some(Place::Inherited(last)))
-                        }
-                        None => (Admin::of(worker).describe_naming().await?, None),
-                    }
+                    (documents, next)
                 }
             };
             Ok(SnapshotPage { documents, resume: next.map(|place| encode(&place).into()) })
@@ -125,7 +115,7 @@ impl Operation {
         from: GroupId,
         resume: Option<Bytes>,
         time: Option<Timestamp>,
-    ) -> Result<(Vec<Document>, Option<Place>), Cause> {
+    ) -> Result<(Vec<Outcomes>, Option<Place>), Cause> {
         loop {
             let mut groups = self.worker.load_groups().await?.into_iter().map(|group| group.id);
             let group = groups.find(|&group| group >= from).unwrap_or(GroupId::CATALOG);
@@ -139,8 +129,7 @@ impl Operation {
                 None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
                 None => time.map(|_| Place::Lost(None)),
             };
-            let describe = |blocks| describe_session(blocks, time.is_none());
-            return Ok((blocks.chunk_by(|a, b| a.session == b.session).map(describe).collect(), next));
+            return Ok((blocks, next));
         }
     }
 
@@ -173,8 +162,8 @@ impl Operation {
             let were_restored = matches!(place, Place::Inherited(_));
             let (listed, next) = match place {
                 Place::Group(group, resume) => {
-                    let (listed, next) = self.list_in_group(group, resume, None).await?;
-                    (listed, next.or(Some(Place::Inherited(String::new()))))
+                    let (blocks, next) = self.list_in_group(group, resume, None).await?;
+                    (describe_sessions(&blocks, true), next.or(Some(Place::Inherited(String::new()))))
                 }
                 Place::Lost(_) => return Err(Place::refusal()),
                 Place::Inherited(after) => {
@@ -223,24 +212,41 @@ impl Operation {
 }
 
 impl Admin {
-    /// While some lost documents have not been put back, any transaction from before a loss may be here only in part.
-    async fn surely_whole(&self, committed: Vec<Document>) -> Result<Vec<Document>, Cause> {
-        if !self.has_unrepaired_loss(None).await? {
-            return Ok(committed);
-        }
-        let mut whole = Vec::new();
-        for listing in &committed {
-            let mut blocks = Vec::new();
-            for block in blocks_in(listing)? {
-                blocks.push(self.without_transactions_before_loss(block).await?);
+    /// One page of the outcomes that the catalog keeps as documents, and where the next begins.
+    pub(super) async fn list_documents(
+        &self,
+        place: Place,
+        time: Option<Timestamp>,
+    ) -> Result<(Vec<Document>, Option<Place>), Cause> {
+        Ok(match place {
+            Place::Group(..) => return Err(Place::refusal()),
+            Place::Lost(after) => match self.list_loss_watermarks(after.map(|id| rawdoc! { "$gt": id })).await? {
+                Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
+                None => (Vec::new(), Some(Place::Inherited(String::new()))),
+            },
+            Place::Inherited(after) => {
+                let filter = rawdoc! { "_id": { "$gt": after } };
+                // A later restore adds commits, and takes marks back, for documents that the snapshot lacks.
+                let page = self.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);
+                (self.allowing_for_losses(page, time).await?, last.map(Place::Inherited))
             }
-            whole.push(describe_session(&blocks, true));
+        })
+    }
+
+    /// While some lost documents have not been put back, any transaction from before a loss may be here only in part.
+    pub(super) async fn surely_whole(&self, committed: &[Outcomes]) -> Result<Vec<Outcomes>, Cause> {
+        let mut blocks = committed.to_vec();
+        if !blocks.is_empty() && self.has_unrepaired_loss(None).await? {
+            for block in &mut blocks {
+                *block = self.without_transactions_before_loss(block.clone()).await?;
+            }
         }
-        Ok(whole)
+        Ok(blocks)
     }
 
     /// The same for what was restored here, of which nothing says whether it came before the loss.
-    async fn allowing_for_losses(
+    pub(super) async fn allowing_for_losses(
         &self,
         mut inherited: Vec<Document>,
         at: Option<Timestamp>,
@@ -255,6 +261,13 @@ impl Admin {
             }
         }
         Ok(inherited)
+    }
+
+    /// What is needed to read the other documents of a listing.
+    pub(super) async fn describe_context(&self) -> Result<Vec<Document>, Cause> {
+        let mut documents = self.describe_naming().await?;
+        documents.extend(self.may_lack_old_numbers().await?.then(|| unknown_marker(None).into_bytes().into()));
+        Ok(documents)
     }
 
     pub(super) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
@@ -285,7 +298,11 @@ impl Admin {
     }
 }
 
-fn describe_session(blocks: &[Outcomes], are_certain: bool) -> Document {
+fn describe_sessions(blocks: &[Outcomes], are_certain: bool) -> Vec<Document> {
+    blocks.chunk_by(|a, b| a.session == b.session).map(|blocks| describe_session(blocks, are_certain)).collect()
+}
+
+pub(super) fn describe_session(blocks: &[Outcomes], are_certain: bool) -> Document {
     let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
     named(&session_prefix(blocks[0].session), &rawdoc! { "certain": are_certain, "blocks": listed })
 }
@@ -294,7 +311,7 @@ fn unknown_marker(backup: Option<Timestamp>) -> bson::RawDocumentBuf {
     rawdoc! { "_id": backup.map_or(UNKNOWN.to_owned(), |time| format!("{UNKNOWN}.{}", time.0)) }
 }
 
-fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
+pub(super) fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
     let describe = |id: TransactionId| {
         let content = rawdoc! { "certain": false, "lost": true, "blocks": [block_to_document(&Outcomes::only(id))] };
         named(&session_prefix(id.session), &content)

@@ -41,6 +41,8 @@ pub(crate) struct Cluster {
     pub(crate) jitter: Jitter,
     /// For the primaries that are elected from now on. It is small, so that a few dozen documents take several pages.
     pub(crate) rows_per_turn: u32,
+    /// This too is for the primaries that are elected from now on.
+    pub(crate) outcome_log_rows: u64,
     /// A router that does nothing, and finds its replies waiting when it goes on.
     pub(crate) paused: Option<usize>,
     /// All the routers but this one are paused.
@@ -108,6 +110,7 @@ impl Cluster {
             configs: Vec::new(),
             jitter: Jitter::default(),
             rows_per_turn: 40,
+            outcome_log_rows: ShardConfig::default().outcome_log_rows,
             paused: None,
             awake: None,
             unanswered: None,
@@ -269,7 +272,9 @@ impl Cluster {
         let group = self.groups.get_mut(&id).unwrap();
         group.term.0 += 1;
         let (session_timeout, required_format) = (SESSION_TIMEOUT, NEWEST_FORMAT);
-        let config = ShardConfig { rows_per_turn, session_timeout, required_format, ..ShardConfig::default() };
+        let outcome_log_rows = self.outcome_log_rows;
+        let config =
+            ShardConfig { rows_per_turn, outcome_log_rows, session_timeout, required_format, ..ShardConfig::default() };
         group.shard = Some(Shard::open(&group.store, config, id, group.term, group.local(self.now)).unwrap());
         for worker in self.workers.iter().flatten() {
             worker.handle_message(self.now, node(id), group.leadership());

@@ -47,6 +47,7 @@ mod numbers;
 mod one_round;
 mod orders;
 mod outages;
+mod outcome_logs;
 mod permits;
 mod precommitted;
 mod reads;

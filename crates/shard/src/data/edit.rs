@@ -1,9 +1,11 @@
 //! A change to one document, from the statement that makes it to the rows that record it.
 
+use bson::{RawBson, rawdoc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::request::ChangedDocument;
+use waybill_protocol::{CollectionId, Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, apply_delta, version_key};
 
 use crate::base::halt::{Result, damaged};
@@ -16,6 +18,7 @@ use crate::data::{Data, delta};
 use crate::env::Env;
 use crate::env::budget::rows_in;
 use crate::log::Log;
+use crate::log::outcome_log::ChangedOutcome;
 use crate::log::overlay::{EntryNumber, Secrecy};
 
 /// A delta saves too little on a document smaller than this.
@@ -265,6 +268,12 @@ impl Data {
                 relist(log, shard_key, &key, [before.body.as_ref(), after.as_ref()], time);
             }
             observer.note_version(log, collection, &key, before.body.as_ref(), after.as_ref());
+        }
+        if let collection @ (CollectionId::OUTCOMES | CollectionId::LOSS_WATERMARKS) = key.collection()
+            && let Some(id) = after.as_ref().or(before.body.as_ref()).and_then(|body| field(trusted(body), "_id"))
+        {
+            let id = rawdoc! { "_id": RawBson::from(id) }.into_bytes().into();
+            log.note_changed_outcome(ChangedOutcome::Document(ChangedDocument { collection, id }));
         }
         assert_eq!(log_entry, log.latest(), "a version of {key:?} was staged apart from its index entries");
         let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { log.latest() };

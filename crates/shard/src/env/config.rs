@@ -42,6 +42,8 @@ pub struct ShardConfig {
     /// How long a feed of sessions outlasts its migrations, since a drain or a balancer soon begins others. Keep it well
     /// under `session_timeout`, or the next migration sends sessions that have expired meanwhile.
     pub feed_lifetime: Duration,
+    /// How many rows of the outcome log are kept. A write adds one at most, so they outlast the default history of changes.
+    pub outcome_log_rows: u64,
     /// How long a transaction's statement waits for any one holder of a lock.
     pub lock_wait_max: Duration,
     /// How long a commit waits for an increment's turn before it goes on with its other documents.
@@ -90,6 +92,7 @@ impl Default for ShardConfig {
             longest_transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
             feed_lifetime: Duration::from_secs(120),
+            outcome_log_rows: 5_000_000,
             lock_wait_max: Duration::from_secs(2),
             turn_wait_max: Duration::from_millis(100),
             lock_lease: Duration::from_millis(100),

@@ -10,7 +10,10 @@ use crate::base::keys;
 use crate::data::Data;
 use crate::env::Env;
 use crate::ledger::Ledger;
+use crate::ledger::block::BLOCK_NUMBERS;
+use crate::ledger::outcomes::committed_in_row;
 use crate::log::Log;
+use crate::log::outcome_log::ChangedOutcome;
 use crate::log::overlay::Secrecy;
 
 /// The kinds of row that hold fates, in order. Each key goes on with a session.
@@ -58,6 +61,9 @@ pub(crate) fn keep_ledger(log: &mut Log, of: GroupId, rows: &[(Bytes, Bytes)]) -
             return Err(fail(Code::BadValue, "that is not a row of a ledger"));
         };
         let key = [&[*kind][..], &SessionId(*session).kept_for(of).0, rest].concat();
+        if let Ok(block) = committed_in_row(&key, value) {
+            log.note_changed_outcome(ChangedOutcome::Block(block.session, block.first / BLOCK_NUMBERS));
+        }
         log.put(Table::Records, key.into(), value.clone(), Secrecy::UntilCommitted);
     }
     Ok(Records::Stored)

@@ -7,15 +7,18 @@
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::{Outcomes, Records, SessionId};
+use waybill_protocol::request::OutcomeChanges;
+use waybill_protocol::{Outcomes, Records, SessionId, TransactionId};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::base::halt::{Result, damaged, decode_row, fail};
 use crate::base::keys;
 use crate::env::Env;
-use crate::ledger::block::BLOCK_NUMBERS;
-use crate::ledger::sessions::Head;
+use crate::ledger::block::{BLOCK_NUMBERS, Block};
+use crate::ledger::sessions::{Head, stored_head};
 use crate::log::Log;
+use crate::log::outcome_log::ChangedOutcome;
+use crate::log::overlay::View;
 
 pub(crate) const KINDS: [u8; 3] = [b's', b'x', b'l'];
 const SESSION_KINDS: [u8; 2] = [b's', b'x'];
@@ -26,6 +29,45 @@ pub(crate) fn list_highest(env: &mut Env, log: &Log, store: &dyn Store, resume: 
     let note = |key: &[u8], row: &[u8]| highest_in_row(key, row).map(|highest| numbers.push(highest));
     let resume = walk_ledger(env, log, store, &SESSION_KINDS, resume, note)?;
     Ok(Records::Highest { numbers, resume })
+}
+
+/// One page of what has changed from the row `since` on. Nothing if the outcome log does not reach back so far.
+pub(crate) fn list_changes(
+    env: &mut Env,
+    log: &mut Log,
+    store: &dyn Store,
+    since: Option<u64>,
+    prepared: Vec<TransactionId>,
+) -> Result<Option<OutcomeChanges>> {
+    if since.is_some_and(|row| !log.outcome_log().covers(row)) {
+        return Ok(None);
+    }
+    log.note_reading_of_outcomes(env);
+    let (view, end) = (log.view(store), log.outcome_log().end());
+    let (from, mut blocks, mut documents) = (since.unwrap_or(end), Vec::new(), Vec::new());
+    let next = end.min(from + ROWS_PER_PAGE as u64);
+    for changed in log.outcome_log().rows(view, from, next)? {
+        match changed {
+            ChangedOutcome::Block(session, place) => blocks.push(committed_in_block(view, session, place)?),
+            ChangedOutcome::Document(document) => documents.push(document),
+        }
+    }
+    env.charge(2 * blocks.len() + documents.len());
+    blocks.retain(|block| !block.bits.is_empty());
+    Ok(Some(OutcomeChanges { prepared, blocks, documents, next, has_more: next < end }))
+}
+
+fn committed_in_block(view: View<'_>, session: SessionId, place: u64) -> Result<Outcomes, StoreError> {
+    let block = match stored_head(view, session)?.filter(|head| head.highest / BLOCK_NUMBERS == place) {
+        Some(head) => head.block,
+        None => view.record(&keys::ledger(session, place))?.unwrap_or_default(),
+    };
+    Ok(committed_in(session, place, block))
+}
+
+fn committed_in(session: SessionId, place: u64, block: Block) -> Outcomes {
+    let (bits, written) = (block.committed.0.into(), block.written.0.into());
+    Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits, written }
 }
 
 /// Visits one page of the rows of these kinds, and returns where the next begins.
@@ -65,8 +107,7 @@ pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, Store
             (session, place, decode_row(row)?)
         }
     };
-    let (bits, written) = (block.committed.0.into(), block.written.0.into());
-    Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits, written })
+    Ok(committed_in(session, place, block))
 }
 
 /// Of a session's row, live or idle.

@@ -21,6 +21,7 @@ use crate::ledger::block::{BLOCK_NUMBERS, Block};
 use crate::ledger::receipt_rows::ReceiptRows;
 use crate::ledger::receipts::{ReceiptBytes, Receipts, any_applied, first_from, results};
 use crate::log::Log;
+use crate::log::outcome_log::ChangedOutcome;
 use crate::log::overlay::View;
 
 /// How many of a session's refusals since its last commit are passed on to another group.
@@ -207,11 +208,17 @@ impl Session {
         let is_lifted = self.has_applied(number);
         self.add_names(log, names, time);
         self.record(store, log, number, receipts, time)?;
+        self.note_commit(log, number);
         self.change_block(store, log, number, |block| {
             if is_transaction || is_applied && !(is_lifted && block.refused.contains(number)) {
                 block.commit(number, is_transaction);
             }
         })
+    }
+
+    /// Every call of `Block::commit` needs it.
+    fn note_commit(&self, log: &mut Log, number: u64) {
+        log.note_changed_outcome(ChangedOutcome::Block(self.id, number / BLOCK_NUMBERS));
     }
 
     /// Whether the number had no fate until now.
@@ -316,6 +323,9 @@ impl Session {
         if other.has_expired {
             // Any that are here are of the same write, whose other statements can no longer be answered.
             self.expire_receipts(log);
+        }
+        if committed {
+            self.note_commit(log, number);
         }
         self.change_block(store, log, number, |block| {
             if committed {

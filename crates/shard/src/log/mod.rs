@@ -8,6 +8,7 @@ mod acknowledged;
 pub(crate) mod dead_runs;
 pub(crate) mod marks;
 pub(crate) mod outbox;
+pub(crate) mod outcome_log;
 pub(crate) mod overlay;
 pub(crate) mod safety;
 pub(crate) mod size_changes;
@@ -31,6 +32,7 @@ use crate::env::Env;
 use crate::log::acknowledged::Acknowledged;
 use crate::log::marks::Marks;
 use crate::log::outbox::{Addressed, Outbox};
+use crate::log::outcome_log::{ChangedOutcome, OutcomeLog};
 use crate::log::overlay::{EntryNumber, Overlay, Secrecy, View};
 use crate::log::size_changes::SizeChanges;
 use crate::log::staged::StagedRows;
@@ -45,6 +47,7 @@ pub(crate) struct Log {
     timeline: Timeline,
     acknowledged: Acknowledged,
     marks: Marks,
+    outcome_log: OutcomeLog,
     /// The latest time that has been read at in this term.
     read_through: Timestamp,
     /// When the lingering entry goes to the log regardless.
@@ -64,6 +67,7 @@ impl Log {
             acknowledged: Acknowledged::starting_at(timeline.clock()),
             timeline,
             marks: Marks::load(store)?,
+            outcome_log: OutcomeLog::load(store, env.config().outcome_log_rows)?,
             read_through: Timestamp::ZERO,
             linger_until: None,
             contended_entry: EntryNumber::NONE,
@@ -77,6 +81,20 @@ impl Log {
 
     pub(crate) fn marks(&self) -> &Marks {
         &self.marks
+    }
+
+    pub(crate) fn outcome_log(&self) -> &OutcomeLog {
+        &self.outcome_log
+    }
+
+    /// Call it in the entry that has the change.
+    pub(crate) fn note_changed_outcome(&mut self, changed: ChangedOutcome) {
+        self.outcome_log.note_change(&mut self.overlay, changed)
+    }
+
+    pub(crate) fn note_reading_of_outcomes(&mut self, env: &Env) {
+        let now = self.clock().max(env.now().wall);
+        self.outcome_log.note_reading(&mut self.overlay, now)
     }
 
     /// Promises that nothing more will be written at or beneath `time`.

@@ -96,6 +96,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "grantRolesToRole" | "revokeRolesFromRole" | "rolesInfo" => Need::Login,
 
         "holdSnapshot" | "listSnapshot" | "listOutcomes" | "noteBackup" => Need::Cluster(Backup),
+        "outlineOutcomes" | "followOutcomes" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "digestSnapshot" | "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
         "listDeletions" | "releaseDeletions" | "unmarkErasedOutcomes" | "lastSharedRestore" => Need::Cluster(Restore),

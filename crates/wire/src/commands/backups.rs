@@ -142,6 +142,31 @@ pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation
     Ok(())
 }
 
+/// `{outlineOutcomes: 1}` names the groups whose outcomes an archive must follow, once an upgrade is finalised. With read concern
+/// snapshot, it also gives the documents that are needed to read those.
+pub(super) async fn outline_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    if let Some(outline) = operation.outline_outcomes().await? {
+        call.reply.array("groups", outline.groups.iter().map(String::as_str), Writer::string);
+        call.reply.count("losses", outline.losses.into()).boolean("hasUnrepairedLoss", outline.has_unrepaired_loss);
+        reply_with_page(call, &SnapshotPage { documents: outline.documents, resume: None });
+    }
+    Ok(())
+}
+
+/// `{followOutcomes: "group"}` gives what has committed there, and from `resume` on only what has changed. With read concern snapshot,
+/// it gives all that may have by that time. Ask for `catalog` last.
+pub(super) async fn follow_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let page = operation.follow_outcomes(call.subject()?, take_resume(call)?).await?;
+    for (name, blocks) in [("certain", &page.certain), ("possible", &page.possible)] {
+        call.reply.array(name, blocks.iter().map(|block| block.as_bytes()), Writer::document);
+    }
+    call.reply.array("prepared", page.prepared.iter().map(|document| &document[..]), Writer::document);
+    call.reply.boolean("hasMore", page.has_more);
+    reply_with_page(call, &SnapshotPage { documents: page.documents, resume: page.bookmark });
+    Ok(())
+}
+
 /// `{restoreOutcomes: [...]}` keeps what `listOutcomes` gave. `unknown` says that the backup of `backupTime` had nothing of the kind.
 /// With `lost: true` it keeps none, and only sees that their numbers never run again in a cluster that has lost a group.
 pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

@@ -176,6 +176,8 @@ commands! {
     "digestSnapshot": Read, any, operation(backups::digest_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
     "listOutcomes": Read, admin, operation(backups::list_outcomes);
+    "outlineOutcomes": Read, admin, operation(backups::outline_outcomes);
+    "followOutcomes": Read, admin, operation(backups::follow_outcomes);
     "noteBackup": Other, admin, direct(backups::note_backup);
     "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
     "markErasedOutcomes": Other, admin, operation(backups::mark_erased_outcomes);

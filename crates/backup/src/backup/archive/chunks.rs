@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
-use bson::RawDocument;
+use bson::{RawDocument, RawDocumentBuf};
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
@@ -33,6 +33,24 @@ pub(super) struct ChunkWriter<'a> {
     number: u64,
     pending: Vec<u8>,
     stored: Vec<Chunk>,
+}
+
+/// Documents that seldom change, so that each segment can list the chunks of the one before.
+#[derive(Default)]
+pub(super) struct Reused(Option<(Vec<RawDocumentBuf>, Vec<Chunk>)>);
+
+impl Reused {
+    pub(super) fn has(&self, documents: &[RawDocumentBuf]) -> bool {
+        self.0.as_ref().is_some_and(|(earlier, _)| earlier == documents)
+    }
+
+    pub(super) fn store(&mut self, documents: Vec<RawDocumentBuf>, mut writer: ChunkWriter) -> Result<Vec<Chunk>> {
+        if let Some((_, chunks)) = self.0.as_ref().filter(|_| self.has(&documents)) {
+            return Ok(chunks.clone());
+        }
+        documents.iter().try_for_each(|document| writer.extend(&[document]))?;
+        Ok(self.0.insert((documents, writer.finish()?)).1.clone())
+    }
 }
 
 impl Chunk {

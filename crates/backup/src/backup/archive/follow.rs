@@ -11,13 +11,13 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bson::{DateTime, RawDocumentBuf, Uuid, rawdoc};
+use bson::{DateTime, Uuid, rawdoc};
 use waybill_client::Deployment;
 
 use super::base::{BaseCopy, Pace};
-use super::chunks::{Chunk, ChunkWriter};
+use super::chunks::{ChunkWriter, Reused};
 use super::layout::{Archive, Segment, Spoiled, show_second};
-use super::outcomes::ListedOutcomes;
+use super::listings::{Differences, Listed, Lister};
 use super::patrol::Patrol;
 use super::stream::{ChangeCopier, Impassable};
 use crate::backup::share::Share;
@@ -54,8 +54,6 @@ const BASE_RETRY_PAUSE_MAX: Duration = Duration::from_secs(3600);
 /// With the default period, these keep the archive within 15 s when a router hangs or dies.
 const ROUTER_SILENCE_MAX: Duration = Duration::from_secs(4);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// Listing the outcomes that are certain gets no more than one part in this many of the time.
-const CERTAIN_LISTING_SHARE: u32 = 10;
 
 /// A failure that trying again would not mend.
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +68,7 @@ struct Archiver<'a> {
     deployment: Deployment,
     client: Client,
     changes: ChangeCopier,
+    lister: Lister,
     archive: Arc<Archive>,
     writer: String,
     /// The segment of the latest base that is complete.
@@ -90,10 +89,8 @@ struct Position {
     previous: Option<Segment>,
     /// For a segment that has no previous one.
     history: Option<String>,
-    catalog: Option<(Vec<RawDocumentBuf>, Vec<Chunk>)>,
-    possible: ListedOutcomes,
-    certain: ListedOutcomes,
-    certain_due: Option<Instant>,
+    catalog: Reused,
+    differences: Differences,
     /// A restore had closed some names, at the previous segment's time.
     is_closed: bool,
 }
@@ -115,6 +112,7 @@ impl FollowArgs {
             args: self,
             pace,
             changes: ChangeCopier::new(deployment.clone(), pace.jobs),
+            lister: Lister::new(deployment.clone(), archive.clone()),
             deployment,
             client,
             archive,
@@ -215,15 +213,12 @@ impl Archiver<'_> {
         let (archive, number) = (self.archive.clone(), position.number);
         ensure!(cluster_id(&mut self.client)? == archive.cluster(), Fatal("another cluster now has these addresses"));
         let is_base_due = self.is_base_due(position);
-        if is_base_due {
-            *position = Position { number, previous: position.previous.take(), ..Position::default() };
-        }
         if position.previous.is_none() {
             let held = self.client.run(ADMIN, &rawdoc! {"holdChanges": archive.consumer()})?;
             let history = history_of_token(held.get_document("resumeToken")?)?;
             position.history = Some(history).filter(|history| *history != archive.first_history());
         }
-        let segment = self.gather(position)?;
+        let segment = self.gather(position, is_base_due)?;
         ensure!(
             archive.keep_header()?,
             Fatal("archive.json is damaged, or another archive has taken this one's place")
@@ -238,7 +233,7 @@ impl Archiver<'_> {
             bail!("an upload that had failed has arrived after all");
         }
         (position.number, position.previous, self.unused_from) = (number + 1, Some(segment.clone()), number + 1);
-        if is_base_due {
+        if is_base_due && segment.lists_afresh {
             archive.begin_base(number)?;
             self.start_base(number);
         }
@@ -246,12 +241,13 @@ impl Archiver<'_> {
     }
 
     /// Picks a time, and stores all that its segment lists.
-    fn gather(&mut self, position: &mut Position) -> Result<Segment> {
+    fn gather(&mut self, position: &mut Position, wants_base: bool) -> Result<Segment> {
         let (archive, client, number) = (&*self.archive, &mut self.client, position.number);
-        let (mut certain, began, lists_afresh) = (None, Instant::now(), position.certain_due.is_none());
-        if position.certain_due <= Some(began) {
-            certain = Some(position.certain.store_difference(client, None, ChunkWriter::new(archive, number))?);
-            position.certain_due = Some(began + CERTAIN_LISTING_SHARE * began.elapsed());
+        let begun =
+            self.lister.begin(client, &mut position.differences, number, position.previous.as_ref(), wants_base)?;
+        let lists_afresh = begun.lists_afresh;
+        if lists_afresh {
+            position.catalog = Reused::default();
         }
         let (began, (time, date)) = (Instant::now(), pick_time(client)?);
         if let Some(previous) = position.previous.as_ref().filter(|previous| time <= previous.time) {
@@ -262,18 +258,13 @@ impl Archiver<'_> {
         // If one clock is wrong, a restore refuses some seconds, and does not take one for another.
         let ([own, clusters], picking) = ([DateTime::now(), date].map(DateTime::timestamp_millis), began.elapsed());
         holding(&self.deployment, time, || {
-            let possible = position.possible.store_difference(client, Some(time), ChunkWriter::new(archive, number))?;
+            let Listed { possible, certain, ledgers } =
+                self.lister.finish(client, &mut position.differences, number, begun, time)?;
             let entries = Listing::fetch(client, time, true)?;
-            let catalog = match position.catalog.take().filter(|(earlier, _)| *earlier == entries) {
-                Some((_, chunks)) => chunks,
-                None => {
-                    position.note_closed_names(&Listing::read(entries.clone())?);
-                    let mut chunks = ChunkWriter::new(archive, number);
-                    entries.iter().try_for_each(|entry| chunks.extend(&[entry]))?;
-                    chunks.finish()?
-                }
-            };
-            position.catalog = Some((entries, catalog.clone()));
+            if !position.catalog.has(&entries) {
+                position.note_closed_names(&Listing::read(entries.clone())?);
+            }
+            let catalog = position.catalog.store(entries, ChunkWriter::new(archive, number))?;
             let balancer = read_balancer(client)?;
             let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it, time));
             let events = events.transpose()?.unwrap_or_default();
@@ -295,6 +286,7 @@ impl Archiver<'_> {
                 catalog,
                 possible,
                 certain,
+                ledgers,
                 lists_afresh,
                 balancer,
             })

@@ -1,6 +1,6 @@
 //! An archive's objects: their names, what they hold, and how they are compressed and encrypted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::path::Path;
 
@@ -58,13 +58,42 @@ pub(super) struct Segment {
     pub(super) events: Vec<Chunk>,
     /// What `listSnapshot` gave.
     pub(super) catalog: Vec<Chunk>,
-    /// How the listing of possible outcomes differs from the previous one.
+    /// How the listing of possible outcomes differs from the previous one. With `ledgers`, only those that the catalog keeps as documents.
     pub(super) possible: Vec<Chunk>,
-    /// Likewise, if those that were certain were listed before `time` was picked. They always are for a base.
+    /// Likewise, if it has no `ledgers`, and those that were certain were listed before `time` was picked. They always are for a base.
     pub(super) certain: Option<Vec<Chunk>>,
-    /// Both listings are whole, and not differences.
+    /// Absent until the upgrade to format 32 is finalised. An earlier release refuses a segment that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) ledgers: Option<Ledgers>,
+    /// Its listings are whole, and not differences. Some of their chunks may have lower numbers.
     pub(super) lists_afresh: bool,
     pub(super) balancer: Balancer,
+}
+
+/// The blocks of the groups' ledgers that have changed since the previous segment's bookmarks. A block only ever gains numbers.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Ledgers {
+    pub(super) bookmarks: Bookmarks,
+    /// These had committed before the segment's time was picked.
+    pub(super) certain: Vec<Chunk>,
+    pub(super) possible: Vec<Chunk>,
+    /// Documents that hold for this segment alone: the transactions that were prepared, and how sessions were named.
+    pub(super) passing: Vec<Chunk>,
+    pub(super) harm: Harm,
+    /// Since outcomes were last listed afresh, some have been listed while a loss was unrepaired.
+    pub(super) is_understated: bool,
+}
+
+/// Where each group's listing goes on, in hexadecimal.
+pub(super) type Bookmarks = BTreeMap<String, String>;
+
+/// The cluster's losses. While one is unrepaired, no transaction from before it is certain.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Harm {
+    pub(super) losses: u64,
+    pub(super) is_unrepaired: bool,
 }
 
 /// Each chunk of documents, with its collection's id.
@@ -77,6 +106,20 @@ pub(super) enum Spoiled {
     Missing(String),
     #[error("{0} is damaged")]
     Damaged(String),
+}
+
+impl Segment {
+    pub(super) fn into_chunks(self) -> Vec<Chunk> {
+        let of_ledgers = self.ledgers.into_iter().flat_map(|it| [it.certain, it.possible, it.passing]);
+        [self.events, self.catalog, self.possible].into_iter().chain(self.certain).chain(of_ledgers).flatten().collect()
+    }
+}
+
+impl Harm {
+    /// Whether something that was certain at the `earlier` time may no longer be.
+    pub(super) fn exceeds(self, earlier: Self) -> bool {
+        self.losses != earlier.losses || self.is_unrepaired && !earlier.is_unrepaired
+    }
 }
 
 impl Archive {
@@ -324,16 +367,20 @@ impl Archive {
 
     /// Deletes what no restore to this time or a later one needs. The bases go first, so that none is left without its data.
     pub(super) fn prune(&self, unix_ms: i64) -> Result<()> {
-        let mut first_kept = 0;
+        let (mut first_kept, mut first_chunk_kept) = (0, 0);
         for number in self.base_numbers()? {
             match self.find_segment(number)? {
                 Some(segment) if segment.after_unix_ms >= unix_ms => break,
-                Some(_) => first_kept = number,
+                Some(segment) => {
+                    let listed = segment.into_chunks().into_iter().filter_map(|chunk| number_of(&chunk.name));
+                    (first_kept, first_chunk_kept) = (number, listed.fold(number, u64::min));
+                }
                 None => {}
             }
         }
         [BASES, BEGUN, PARTS, CLOSED, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
-            let mut names = self.store.list(folder)?;
+            let (mut names, first_kept) =
+                (self.store.list(folder)?, if folder == DATA { first_chunk_kept } else { first_kept });
             names.retain(|name| number_of(name).is_some_and(|number| number < first_kept));
             self.store.delete(&names)
         })

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! archive.json   whose it is, and whether the rest is encrypted
-//! segments/N     one cluster time: the catalog and the outcomes then, and the changes since segment N - 1
+//! segments/N     one cluster time: the catalog then, and the changes and outcomes since segment N - 1
 //! bases/N        every document at the time of segment N
 //! begun/N        such a base is being taken
 //! parts/N-GROUP  one group's share of it
@@ -12,11 +12,12 @@
 //!
 //! Invariant: no object is ever overwritten, and a segment or a base is created only after all that it lists. So a crash
 //! leaves only chunks that nothing lists, and of two archivers only one can add the next segment. Nothing from a base's
-//! number on refers to a lower number, so pruning goes by numbers alone.
+//! number on refers to a lower number than that base's own segment does, so pruning goes by numbers alone.
 //!
 //! A restore *folds* a base and the later changes into an ordinary backup, and restores that.
 
 mod base;
+mod blocks;
 mod buckets;
 mod catalog;
 mod chunks;
@@ -24,6 +25,8 @@ mod cipher;
 mod fold;
 mod follow;
 mod layout;
+mod ledgers;
+mod listings;
 mod moment;
 mod outcomes;
 mod partitions;

@@ -6,6 +6,7 @@
 //! Events cannot show the first, since a write may change nothing, or be carried out under another ID. So each segment lists what
 //! may have committed by its time, and a restore takes the first listing that is not earlier than its own time, without the
 //! transactions whose events are later. What is certain is the last such listing, and the IDs whose events are all restored.
+//! A segment stores only what has changed, so a listing is the sum of those since the last that was made afresh.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -15,6 +16,7 @@ use bson::{RawArrayBuf, RawBinaryRef, RawDocument, RawDocumentBuf, Timestamp, cs
 use waybill_document::field;
 use waybill_protocol::SessionId;
 
+use super::blocks::MergedBlocks;
 use super::chunks::{Chunk, ChunkWriter, each_in, sha256};
 use super::layout::Archive;
 use super::moment::RestorePoint;
@@ -37,8 +39,11 @@ const RESTORED: u8 = 2;
 const WRITTEN_LATER: u8 = 3;
 /// A transaction's last. Unlike a retryable write, it has no part that could be earlier.
 const COMMITTED_LATER: u8 = 4;
+/// These are blocks of the ledgers, and not documents of a listing.
+const CERTAIN_BLOCK: u8 = 5;
+const POSSIBLE_BLOCK: u8 = 6;
 
-type Ids = BTreeSet<(SessionId, u64)>;
+pub(super) type Ids = BTreeSet<(SessionId, u64)>;
 
 /// The `_id`s in the last listing. Each ends in a digest of its document.
 #[derive(Default)]
@@ -73,14 +78,26 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
     let add_listing = |records: &Partitions, kind, chunks| {
         each_in(archive, chunks, |it| records.add(hash_of(prefix_of(it)?.as_bytes()), Label { kind, number: 0 }, it))
     };
+    let add_blocks = |kind, chunks| {
+        each_in(archive, chunks, |it| {
+            rest.add(hash_of(session_prefix(session_in(it, "session")?).as_bytes()), Label { kind, number: 0 }, it)
+        })
+    };
+    let last_early = point.segments.iter().rposition(|it| it.time <= point.time).unwrap_or(0);
     let first = point.segments.iter().rposition(|it| it.lists_afresh && it.time <= point.time).unwrap_or(0);
     // The places of the last two. A commit may be missing from the first that follows its events.
     let mut certain_listings = [first.saturating_sub(1); 2];
     for (place, segment) in point.segments.iter().enumerate().skip(first) {
         let is_later = segment.time > point.time;
-        add_listing(&rest, if is_later { LISTED_LATER } else { LISTED }, &segment.possible)?;
-        if let Some(chunks) = segment.certain.as_ref().filter(|_| !is_later) {
-            add_listing(&certain, LISTED, chunks)?;
+        let kind = if is_later { LISTED_LATER } else { LISTED };
+        add_listing(&rest, kind, &segment.possible)?;
+        if let Some(ledgers) = &segment.ledgers {
+            add_blocks(if is_later { POSSIBLE_BLOCK } else { CERTAIN_BLOCK }, &ledgers.certain)?;
+            add_blocks(POSSIBLE_BLOCK, &ledgers.possible)?;
+            add_listing(&rest, kind, if place >= last_early { &ledgers.passing } else { &[] })?;
+        }
+        if !is_later && (segment.certain.is_some() || segment.ledgers.is_some()) {
+            add_listing(&certain, LISTED, segment.certain.as_deref().unwrap_or_default())?;
             certain_listings = [certain_listings[1], place];
         }
     }
@@ -98,26 +115,29 @@ fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp
         Ok(true) => COMMITTED_LATER,
         _ => WRITTEN_LATER,
     };
-    let prefix = format!("s.{}", hex(&session_in(lsid, "id")?.with_tag(0).0));
+    let prefix = session_prefix(session_in(lsid, "id")?);
     records.add(hash_of(prefix.as_bytes()), Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() }, lsid)
 }
 
 fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Result<()> {
     let (mut listing, [mut restored, mut written_later, mut committed_later]) =
         (BTreeMap::new(), <[Ids; 3]>::default());
+    let mut merged = MergedBlocks::default();
     piece.each_record(|Label { kind, number }, record| {
         match (kind, record.get_bool(GONE.as_str()).is_ok()) {
+            (CERTAIN_BLOCK | POSSIBLE_BLOCK, _) => merged.add(record, kind == CERTAIN_BLOCK)?,
             (RESTORED, _) => _ = restored.insert((session_in(record, "id")?, number)),
             (WRITTEN_LATER, _) => _ = written_later.insert((session_in(record, "id")?, number)),
             (COMMITTED_LATER, _) => _ = committed_later.insert((session_in(record, "id")?, number)),
             (LISTED, true) => _ = listing.remove(record.get_str("_id")?),
+            (LISTED, false) => _ = listing.insert(record.get_str("_id")?.to_owned(), record.to_owned()),
             (_, true) => {}
             (LISTED_LATER, false) if marks_harm_after(record, time) => {}
             (_, false) => {
                 // Another backup was restored into the cluster, and perhaps only after this time.
-                let is_too_sure = kind == LISTED_LATER && record.get_bool("certain").unwrap_or(false);
+                let is_too_sure = record.get_bool("certain").unwrap_or(false);
                 let outcome = if is_too_sure {
-                    restated(record, false, record.get_array("blocks")?.to_owned())?
+                    restated(prefix_of(record)?, false, record.get_array("blocks")?.to_owned())
                 } else {
                     record.to_owned()
                 };
@@ -127,6 +147,7 @@ fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Res
         Ok(())
     })?;
     let (whole, absent) = (&(&restored - &written_later) - &committed_later, &committed_later - &restored);
+    merged.into_documents(&whole, &absent).iter().try_for_each(|outcome| file.extend(&[outcome]))?;
     for outcome in listing.values() {
         let blocks = documents(outcome, "blocks").unwrap_or_default();
         // What a restore brought, and a loss watermark, say nothing of this cluster's events.
@@ -139,10 +160,10 @@ fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Res
             let (bits, written) =
                 (block.get_binary("bits")?.bytes, block.get_binary("written").map_or(&[][..], |it| it.bytes));
             let (mut kept, mut sure) = (bits.to_vec(), vec![0; bits.len()]);
-            for (byte, bit) in places_of(&absent, block)? {
+            for (byte, bit) in places_of(&absent, start_of(block)?, bits.len()) {
                 kept[byte] &= !bit | written.get(byte).unwrap_or(&0);
             }
-            for (byte, bit) in places_of(&whole, block)? {
+            for (byte, bit) in places_of(&whole, start_of(block)?, bits.len()) {
                 sure[byte] |= bits[byte] & bit;
             }
             has_shrunk |= kept != bits;
@@ -151,10 +172,11 @@ fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Res
                 certain.push(with_bits(block, &sure));
             }
         }
-        let shrunk = has_shrunk.then(|| restated(outcome, false, possible)).transpose()?;
+        let prefix = prefix_of(outcome)?;
+        let shrunk = has_shrunk.then(|| restated(prefix, false, possible));
         file.extend(&[shrunk.as_ref().unwrap_or(outcome)])?;
         if !certain.is_empty() {
-            file.extend(&[&restated(outcome, true, certain)?])?;
+            file.extend(&[&restated(prefix, true, certain)])?;
         }
     }
     Ok(())
@@ -167,11 +189,19 @@ fn marks_harm_after(outcome: &RawDocument, time: Timestamp) -> bool {
 }
 
 /// A block has a bit for each of a session's numbers from `first` on. This gives the byte and the bit of each that is among `ids`.
-fn places_of<'a>(ids: &'a Ids, block: &RawDocument) -> Result<impl Iterator<Item = (usize, u8)> + use<'a>> {
-    let (session, first) = (session_in(block, "session")?, block.get_i64("first")?.cast_unsigned());
-    let end = first.saturating_add(8 * block.get_binary("bits")?.bytes.len() as u64);
+pub(super) fn places_of(
+    ids: &Ids,
+    (session, first): (SessionId, u64),
+    bytes: usize,
+) -> impl Iterator<Item = (usize, u8)> {
+    let end = first.saturating_add(8 * bytes as u64);
     let places = ids.range((session, first)..(session, end)).map(move |(_, number)| (number - first) as usize);
-    Ok(places.map(|place| (place / 8, 1 << (place % 8))))
+    places.map(|place| (place / 8, 1 << (place % 8)))
+}
+
+/// Its session, and its first number.
+pub(super) fn start_of(block: &RawDocument) -> Result<(SessionId, u64)> {
+    Ok((session_in(block, "session")?, block.get_i64("first")?.cast_unsigned()))
 }
 
 fn with_bits(block: &RawDocument, bits: &[u8]) -> RawDocumentBuf {
@@ -180,10 +210,14 @@ fn with_bits(block: &RawDocument, bits: &[u8]) -> RawDocumentBuf {
     other
 }
 
-/// Another document about the same session, with an `_id` of its own.
-fn restated(outcome: &RawDocument, is_certain: bool, blocks: RawArrayBuf) -> Result<RawDocumentBuf> {
+/// A document about the session with this prefix, with an `_id` of its own.
+pub(super) fn restated(prefix: &str, is_certain: bool, blocks: RawArrayBuf) -> RawDocumentBuf {
     let digest = sha256(&[blocks.as_bytes(), &[is_certain.into()]].concat());
-    Ok(rawdoc! {"_id": format!("{}.{}", prefix_of(outcome)?, &digest[..32]), "certain": is_certain, "blocks": blocks})
+    rawdoc! {"_id": format!("{prefix}.{}", &digest[..32]), "certain": is_certain, "blocks": blocks}
+}
+
+pub(super) fn session_prefix(session: SessionId) -> String {
+    format!("s.{}", hex(&session.with_tag(0).0))
 }
 
 /// Its `_id` without the digest.

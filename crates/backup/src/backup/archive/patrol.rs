@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::chunks::Chunk;
-use super::layout::{Archive, Segment};
+use super::layout::Archive;
 
 /// Of one turn. A store may charge for each request, and the next segment must not wait.
 const LOOKS_MAX: usize = 64;
@@ -55,9 +55,9 @@ impl Patrol {
     }
 
     fn read_next(&mut self, archive: &Archive) -> Result<()> {
-        let Segment { number, events, catalog, possible, certain, .. } = archive.segment(self.next_segment)?;
+        let (number, segment) = (self.next_segment, archive.segment(self.next_segment)?);
         let documents = if number == self.base { archive.base(number)? } else { Vec::new() };
-        self.chunks = [events, catalog, possible, certain.unwrap_or_default()].concat();
+        self.chunks = segment.into_chunks();
         self.chunks.extend(documents.into_iter().map(|(_, chunk)| chunk));
         self.next_segment += 1;
         Ok(())

@@ -266,15 +266,15 @@ impl Coordinator {
         Ok(())
     }
 
-    /// One page of the highest numbers that a lost group may have committed, with the place that the next comes after.
+    /// One page of the highest numbers that a lost group may have committed, with its `_id`. It is the first that meets the condition.
     pub(crate) async fn list_loss_watermarks(
         &self,
-        after: Option<i64>,
+        condition: Option<RawDocumentBuf>,
     ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
         // This router may not have heard of the loss yet.
         self.load_groups().await?;
         let mut filter = self.only_old(self.group_incarnations().has_successors());
-        after.into_iter().for_each(|after| filter.append(cstr!("_id"), rawdoc! { "$gt": after }));
+        condition.into_iter().for_each(|condition| filter.append(cstr!("_id"), condition));
         let Some(document) = self.read_catalog_page(SystemCollection::LossWatermarks, filter, 1).await?.pop() else {
             return Ok(None);
         };

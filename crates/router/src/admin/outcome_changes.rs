@@ -1,0 +1,167 @@
+//! Following one group's outcomes, for an archive: all of them once, and from then on only those that have changed.
+//!
+//! Invariant: a reader that goes on from each page's bookmark until `has_more` is false has been given the latest state of every
+//! outcome that changed before it asked. The bookmark is all the state there is, so any router can go on from it.
+//!
+//! The catalog's group takes over the ledger of any that is removed, so a reader asks it last. It also has the outcomes that are documents.
+
+use std::collections::BTreeSet;
+
+use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_catalog::GroupEntry;
+use waybill_document::{Code, field, trusted};
+use waybill_protocol::{
+    CollectionId, Document, GroupId, Outcomes, ReadTime, Timestamp, VersionGate, decode, encode, request,
+};
+
+use super::Admin;
+use super::outcomes::{Place, describe_lost, describe_session};
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
+use crate::replays::{INHERITED_PER_PAGE, OUTCOMES, block_to_document};
+
+/// What is small enough to be listed whole each time.
+#[derive(Debug)]
+pub struct OutcomesOutline {
+    /// The catalog's is not among them.
+    pub groups: Vec<String>,
+    /// How many losses have been accepted. Each takes back the certainty of earlier transactions, until it is repaired.
+    pub losses: u32,
+    pub has_unrepaired_loss: bool,
+    /// At a snapshot, those that are needed to read the others.
+    pub documents: Vec<Document>,
+}
+
+#[derive(Debug, Default)]
+pub struct OutcomesPage {
+    /// Blocks, as a listing's documents have them. At a snapshot none is certain.
+    pub certain: Vec<RawDocumentBuf>,
+    pub possible: Vec<RawDocumentBuf>,
+    /// At a snapshot, all the transactions that are prepared. They are possible only until the next listing.
+    pub prepared: Vec<Document>,
+    /// The restored outcomes and the loss watermarks. One that has been deleted is `{_id, gone: true}`.
+    pub documents: Vec<Document>,
+    /// Absent if the group has been removed.
+    pub bookmark: Option<Bytes>,
+    pub has_more: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bookmark {
+    /// In the group's outcome log.
+    row: u64,
+    /// How far the listing of all outcomes has got, which comes before that row.
+    whole: Option<Place>,
+}
+
+impl Operation {
+    /// Nothing until the upgrade is finalised.
+    pub async fn outline_outcomes(&mut self) -> Result<Option<OutcomesOutline>> {
+        perform!(self, async {
+            let (time, worker, mut documents) = (self.snapshot_time().ok(), &self.worker, Vec::new());
+            if !VersionGate::OUTCOME_LOGS.is_open_at(worker.cluster_version().await?) {
+                return Ok(None);
+            }
+            if time.is_some() {
+                documents = Admin::of(worker).describe_context().await?;
+            }
+            let groups = worker.load_groups().await?.iter().map(|group| GroupEntry::name_of(group.id)).collect();
+            let losses = worker.directory().losses().iter().map(|(_, count)| count).sum();
+            let has_unrepaired_loss = Admin::of(worker).has_unrepaired_loss(time).await?;
+            Ok(Some(OutcomesOutline { groups, losses, has_unrepaired_loss, documents }))
+        })
+    }
+
+    /// With no bookmark it begins with every outcome. It fails with `ChangeStreamHistoryLost` if the bookmark is too old.
+    pub async fn follow_outcomes(&mut self, group: &str, bookmark: Option<Bytes>) -> Result<OutcomesPage> {
+        perform!(self, async {
+            let is_catalog = group == GroupEntry::name_of(GroupId::CATALOG);
+            let group = if is_catalog { GroupId::CATALOG } else { GroupEntry::id_of(group)? };
+            let bookmark = bookmark.map(|bytes| decode(&bytes).map_err(|_| Place::refusal())).transpose()?;
+            if !VersionGate::OUTCOME_LOGS.is_open_at(self.worker.cluster_version().await?) {
+                return Err(Cause::new(Code::IllegalOperation, "followOutcomes needs the upgrade to be finalised"));
+            }
+            let is_listed = self.worker.load_groups().await?.iter().any(|it| it.id == group);
+            if !is_catalog && !is_listed && !self.worker.directory().is_removed(group) {
+                return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
+            }
+            match self.page_after(group, bookmark).await {
+                Err(_) if self.worker.directory().is_removed(group) => Ok(OutcomesPage::default()),
+                page => page,
+            }
+        })
+    }
+
+    async fn page_after(&self, group: GroupId, bookmark: Option<Bookmark>) -> Result<OutcomesPage, Cause> {
+        let (time, mut page) = (self.snapshot_time().ok(), OutcomesPage { has_more: true, ..OutcomesPage::default() });
+        let (blocks, next) = match bookmark {
+            Some(Bookmark { row, whole: Some(Place::Group(_, resume)) }) => {
+                let listing = request::ListOutcomes { with_prepared: false, resume };
+                let (blocks, resume) = self.worker.call(group, listing, None).await?;
+                let documents = (group == GroupId::CATALOG).then_some(Place::Lost(None));
+                (blocks, Bookmark { row, whole: resume.map(|it| Place::Group(group, Some(it))).or(documents) })
+            }
+            Some(Bookmark { row, whole: Some(place) }) => {
+                let whole;
+                (page.documents, whole) = Admin::of(&self.worker).list_documents(place, time).await?;
+                (Vec::new(), Bookmark { row, whole })
+            }
+            Some(Bookmark { whole: None, .. }) | None => {
+                if let Some(time) = time {
+                    // Whatever it prepares after this read commits at a later time.
+                    self.read_nothing(group, ReadTime::At(time)).await?;
+                }
+                let since = bookmark.map(|it| it.row);
+                let changes = self.worker.call(group, request::FollowOutcomes { since }, None).await?;
+                let too_old =
+                    || Cause::new(Code::ChangeStreamHistoryLost, "the group's outcome log no longer reaches back");
+                let changes = changes.ok_or_else(too_old)?;
+                let prepared = changes.prepared.into_iter().filter(|_| time.is_some());
+                page.prepared = prepared.map(|id| describe_session(&[Outcomes::only(id)], false)).collect();
+                page.documents = Admin::of(&self.worker).describe_changed(&changes.documents, time).await?;
+                page.has_more = changes.has_more || since.is_none();
+                (
+                    changes.blocks,
+                    Bookmark { row: changes.next, whole: since.is_none().then_some(Place::Group(group, None)) },
+                )
+            }
+        };
+        let certain = if time.is_some() { Vec::new() } else { Admin::of(&self.worker).surely_whole(&blocks).await? };
+        if !certain.iter().map(|it| &it.bits).eq(blocks.iter().map(|it| &it.bits)) {
+            page.possible = blocks.iter().map(block_to_document).collect();
+        }
+        page.certain = certain.iter().map(block_to_document).collect();
+        Ok(OutcomesPage { bookmark: Some(encode(&next).into()), ..page })
+    }
+}
+
+impl Admin {
+    /// The catalog's documents with these `{_id}`s, as a listing of that time would give them.
+    async fn describe_changed(
+        &self,
+        changed: &[request::ChangedDocument],
+        time: Option<Timestamp>,
+    ) -> Result<Vec<Document>, Cause> {
+        let ids_in = |collection| {
+            let own = changed.iter().filter(move |it| it.collection == collection);
+            own.filter_map(|it| field(trusted(&it.id), "_id"))
+        };
+        let mut described = Vec::new();
+        for id in ids_in(CollectionId::LOSS_WATERMARKS).filter_map(|id| id.as_i64()) {
+            let page = self.list_loss_watermarks(Some(rawdoc! { "$eq": id })).await?;
+            described.extend(page.into_iter().flat_map(|(highest, _)| describe_lost(highest)));
+        }
+        let ids = Vec::from_iter(ids_in(CollectionId::OUTCOMES).filter_map(|id| id.as_str()));
+        for some in ids.chunks(INHERITED_PER_PAGE as usize) {
+            let filter = rawdoc! { "_id": { "$in": RawArrayBuf::from_iter(some.iter().copied()) } };
+            let page = self.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+            let found = BTreeSet::from_iter(page.iter().filter_map(|it| trusted(it).get_str("_id").ok()));
+            let gone = some.iter().filter(|id| !found.contains(*id));
+            described.extend(gone.map(|id| rawdoc! { "_id": *id, "gone": true }.into_bytes().into()));
+            described.extend(self.allowing_for_losses(page, time).await?);
+        }
+        Ok(described)
+    }
+}

@@ -1,0 +1,119 @@
+"""An archive lists only the outcomes that have changed, and still gives the statuses that a backup would."""
+
+import re
+import threading
+
+import pytest
+from harness import eventually, shard, status
+from raw import Connection
+from test_archive import archived, following, restore, stretches
+from test_lost_group_restore import commit_alone, repair, status_or_unknown
+from test_restored_outcomes import bill, new_id, running
+from test_runbooks import laid_out, losing
+from tools import relay, wait_for, waybill
+
+pytestmark = pytest.mark.waybill_only
+BLOCKS = 300
+
+
+def age(cluster):
+    """One session's retryable writes, each in a block of the ledger of its own."""
+    session = new_id()["sessionId"]
+    writes = [new_id(512 * block, session) for block in range(BLOCKS)]
+    with Connection(cluster.ports[0]) as connection:
+        for write in writes:
+            command = {"insert": "scans", "documents": [{}], "lsid": session, "txnNumber": write["transactionNumber"]}
+            assert connection.command("shop", command)["n"] == 1
+    return writes
+
+
+def test_segments_read_no_old_outcome_again_after_a_restart_an_election_or_a_restore(tmp_path):
+    archive, blocks = tmp_path / "archive", []
+
+    def count(reply):
+        """No other session gets as far as the latter half of the old blocks."""
+        firsts = [int.from_bytes(it, "little") for it in re.findall(rb"\x12first\x00(.{8})", reply, re.DOTALL)]
+        blocks.append(sum(first >= 512 * BLOCKS / 2 for first in firsts))
+        return reply
+
+    with running(groups=2) as (old, client), running() as (new, restored), relay(old, lambda *_: False, count) as uri:
+        shard(client.shop.invoices)
+        writes = age(old)
+        waybill("backup", "--uri", old.uri, "--out", tmp_path / "backup")
+        with following(uri, archive):
+            assert sum(blocks) >= BLOCKS / 2
+            waybill("restore", "--uri", old.uri, "--from", tmp_path / "backup", "--collection", "shop.scans", "--drop")
+            for _ in range(2):
+                archived(client, archive)
+        blocks.clear()
+        committed = [bill(old, new_id(), "while it was away")]
+        with following(uri, archive):
+            for group in "g0", "catalog":
+                with old.killed(old.primary(group)):
+                    committed.append(bill(old, new_id(), f"beside an election in {group}"))
+                    moment = archived(client, archive)
+        assert sum(blocks) == 0 and len(stretches(archive)) == 1
+        restore(new.uri, archive, moment)
+        assert {status(restored, identity) for identity in committed + writes[::50]} == {"committed"}
+        assert status(restored, new_id(1, writes[0]["sessionId"])) == "aborted"
+
+
+def test_segments_go_on_while_a_base_lists_all_outcomes_and_pruning_keeps_that_listing(tmp_path):
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(name, command, _frame):
+        if name == "followOutcomes" and command[name] == "catalog" and "resume" not in command:
+            is_held.set()
+            may_go_on.wait()
+
+    def bases():
+        return {int(it.name) for it in (tmp_path / "bases").iterdir() if it.name.isdigit()}
+
+    with running(groups=2) as (old, client), running() as (new, restored), relay(old, hold) as uri:
+        shard(client.shop.invoices)
+        committed = [bill(old, new_id(), "before the first base")]
+        with following(old.uri, tmp_path):
+            pass
+        with following(uri, tmp_path, "--base-every-hours", 0.0001, "--keep-days", 1e-9):
+            eventually(is_held.is_set, "all outcomes are being listed")
+            committed.append(bill(old, new_id(), "meanwhile"))
+            archived(client, tmp_path)
+            assert bases() == {0}
+            may_go_on.set()
+            eventually(lambda: 0 not in bases(), "the first base is pruned")
+        restore(new.uri, tmp_path, "latest")
+        assert {status(restored, identity) for identity in committed} == {"committed"}
+
+
+def test_statuses_follow_a_loss_and_its_repair(tmp_path):
+    archive = tmp_path / "archive"
+
+    def statuses_in(moment):
+        with running() as (new, restored):
+            restore(new.uri, archive, moment)
+            return [status_or_unknown(restored, identity) for identity in (whole, in_part)]
+
+    with running(groups=2) as (cluster, _), cluster.router(0) as client:
+        crates = laid_out(client, "crates", "_id", ["g0", "g1"])
+
+        def commit(*keys):
+            return commit_alone(client, lambda it: crates.insert_many([{"_id": key} for key in keys], session=it))
+
+        with following(cluster.uri, archive):
+            pass
+        whole = commit(1, 11)
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "backup")
+        in_part = commit(2, 12)
+        with following(cluster.uri, archive) as archiver:
+            before_loss = archived(client, archive)
+            with losing(cluster, client, "g1"):
+                wait_for(archiver, "GAP")
+                wait_for(archiver, "Following")
+                unrepaired = archived(client, archive)
+                repair(cluster, tmp_path / "backup")
+                # What a repair restores is certain from the next segment on.
+                archived(client, archive)
+                repaired = archived(client, archive)
+    assert statuses_in(before_loss) == ["committed"] * 2
+    assert statuses_in(unrepaired) == ["unknown"] * 2
+    assert statuses_in(repaired) == ["committed", "unknown"]
