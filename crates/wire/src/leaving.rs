@@ -190,7 +190,7 @@ fn is_stranded(call: &Call<'_>) -> bool {
 }
 
 fn is_new_work(command: &Command, mode: Mode) -> bool {
-    !matches!(mode, Mode::Transaction { start: false, .. })
+    !mode.continues_transaction()
         && !matches!(command.name, "getMore" | "killCursors")
         && !matches!(command.kind, Kind::Handshake | Kind::Login)
 }

@@ -6,6 +6,7 @@ mod changes;
 mod cluster;
 mod commit;
 mod definition;
+mod demand;
 mod global;
 mod kept;
 mod ledger;
@@ -18,6 +19,7 @@ pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::commit::*;
 pub use self::definition::*;
+pub use self::demand::{Demand, Staging};
 pub use self::global::*;
 pub use self::kept::*;
 pub use self::ledger::*;
@@ -45,18 +47,6 @@ pub enum Request {
 const _: () = assert!(size_of::<Request>() <= 416 && size_of::<Reply>() <= 224);
 
 impl Request {
-    /// Whether it is a read or a write that continues nothing which has begun in its group.
-    pub fn is_new_work(&self) -> bool {
-        match self {
-            Self::Read(read) => read.resume.is_none() && read.transaction.is_none_or(|it| it.sequence == 0),
-            Self::Write(write) => match write.scope {
-                crate::WriteScope::Alone { .. } => true,
-                crate::WriteScope::Transaction { participation, .. } => participation.sequence == 0,
-            },
-            _ => false,
-        }
-    }
-
     pub fn collection(&self) -> Option<CollectionRef> {
         match self {
             Request::Read(read) => Some(read.collection),

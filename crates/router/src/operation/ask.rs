@@ -287,7 +287,7 @@ impl Operation {
     fn needs_window(&self, group: GroupId, request: &Request) -> bool {
         let has_locks = |it: &Transaction| it.watch(group).is_some() || it.writes_at(group).is_some();
         self.may_be_held_back.get()
-            && request.is_new_work()
+            && request.demand().is_new()
             && self.watch.is_none()
             && !self.transaction().is_some_and(has_locks)
     }

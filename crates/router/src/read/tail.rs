@@ -13,10 +13,10 @@ use super::cursor::{Batch, Batching};
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
-use crate::runtime::Pacer;
+use crate::runtime::{Backoff, Pacer};
 
 /// Between two reads of a cursor that waits. It doubles from the first to the last.
-const PAUSES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(50)];
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(50));
 
 pub(super) struct Tail {
     namespace: String,
@@ -83,7 +83,7 @@ impl Tail {
         pacer: &mut Pacer,
         is_first: bool,
     ) -> Result<Option<Document>, Cause> {
-        let mut pause = Duration::ZERO;
+        let (mut backoff, mut has_read_again) = (PAUSES, false);
         while !self.has_ended() {
             if let Some(stored) = found.next(operation, pacer).await? {
                 if std::mem::take(&mut self.was_empty) && !Cap::position(trusted(&stored)).is_some_and(Cap::is_first) {
@@ -98,14 +98,15 @@ impl Tail {
                 return Err(position_lost());
             }
             self.was_empty = self.position.is_none();
-            let is_over = !pause.is_zero() && self.deadline.is_none_or(|it| operation.worker.now().instant >= it);
+            let is_over = has_read_again && self.deadline.is_none_or(|it| operation.worker.now().instant >= it);
             if !is_first || is_over {
                 break;
             }
-            if !pause.is_zero() {
-                operation.worker.sleep(pause).await;
+            if has_read_again {
+                operation.worker.sleep(backoff.pause()).await;
+                backoff.double();
             }
-            pause = (2 * pause).clamp(PAUSES[0], PAUSES[1]);
+            has_read_again = true;
             *found = self.read(operation).await?;
         }
         Ok(None)

@@ -14,10 +14,9 @@ use waybill_protocol::{Ask, Failure, GroupId, Request, Write, WriteScope};
 
 use super::{Chore, Routing};
 use crate::error::Cause;
-use crate::runtime::{Answer, Call};
+use crate::runtime::{Answer, Backoff, Call};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
-const PAUSE_MAX: Duration = Duration::from_secs(1);
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_secs(1));
 /// However many requests wait, a worker asks about one collection no more often than this.
 const REFRESH_GAP: Duration = Duration::from_millis(500);
 
@@ -83,7 +82,7 @@ impl Routing {
         group: GroupId,
         way_out: WayOut,
     ) -> Answer<Q::Reply> {
-        let (mut pause, stale) = (FIRST_PAUSE, route.entry());
+        let (mut backoff, stale) = (PAUSES, route.entry());
         while group != GroupId::CATALOG && self.is_troubled(group) {
             let cached = self.process().routes.get_at_any_stage(&stale.namespace);
             let later = cached.as_deref().filter(|it| it.entry().is_after(stale));
@@ -97,10 +96,10 @@ impl Routing {
                 worker.sleep(REFRESH_GAP).await;
                 refreshed
             });
-            if let Some(answer) = self.until(self.now().instant + pause, pin!(call.answer())).await {
+            if let Some(answer) = self.until(self.now().instant + backoff.pause(), pin!(call.answer())).await {
                 return answer;
             }
-            pause = (2 * pause).min(PAUSE_MAX);
+            backoff.double();
         }
         call.answer().await
     }

@@ -18,6 +18,7 @@ use waybill_protocol::{CollectionId, EntryCopy, GroupId, Term, Timestamp};
 use super::Routing;
 use super::upward::Repair;
 use crate::error::Cause;
+use crate::runtime::Backoff;
 
 /// Routes that have gone unused while this many new ones were cached, or half as many as there are, are let go.
 const ARRIVALS_PER_SWEEP: usize = 1024;
@@ -26,7 +27,7 @@ const LARGE_BYTES_MAX: usize = 32 << 20;
 /// How long a move's own router is given to record a handover. Every router meets it at once, and if all helped, the
 /// catalog would be asked for as many writes of the whole entry.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(100);
-const HANDOVER_PAUSE: Duration = Duration::from_millis(2);
+const HANDOVER_PAUSES: Backoff = Backoff::new(Duration::from_millis(2), HANDOVER_PATIENCE);
 
 pub(crate) const OR_MOVED_TOO_OFTEN: &str = "or has since had more moves than its 1 MiB record of them holds";
 
@@ -296,10 +297,10 @@ impl Routing {
         let good_enough = |route: &Route| replaces(route, stale);
         let (mut loaded, deadline) = (self.load_route(namespace).await?, self.now().instant + HANDOVER_PATIENCE);
         let is_behind_donor = |route: &Route| route.entry().moves.turn.is_some() && !good_enough(route);
-        let mut pause = HANDOVER_PAUSE;
+        let mut backoff = HANDOVER_PAUSES;
         while loaded.as_deref().is_some_and(is_behind_donor) && self.now().instant < deadline {
-            self.sleep(pause).await;
-            pause *= 2;
+            self.sleep(backoff.pause()).await;
+            backoff.double();
             loaded = match self.process().routes.get(namespace).filter(|route| good_enough(route)) {
                 None => self.load_route(namespace).await?,
                 cached => cached,

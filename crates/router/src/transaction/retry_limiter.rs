@@ -8,21 +8,19 @@
 //! How few is found as TCP finds its window. Each rerun that had to wait and then commits makes room for one more, and each
 //! that ends in any other way takes an eighth of the room back.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::future::poll_fn;
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use waybill_protocol::{Instant, Timestamp};
 
 use super::Transactions;
 use super::session::IN_USE_PAUSE;
+use crate::runtime::Line;
 
 /// For each of a router's threads.
 const OLDEST: RangeInclusive<usize> = 8..=1024;
@@ -45,31 +43,34 @@ pub(crate) struct Pass {
 #[derive(Default)]
 struct Window(AtomicUsize);
 
-/// Oldest first, and then in order of arrival.
-type Rank = (Timestamp, u64);
-
-#[derive(Default)]
 pub(crate) struct RetryLimiter {
     oldest: Passes,
     youngest: Passes,
     window: Arc<Window>,
-    line: RefCell<BTreeMap<Rank, Waker>>,
-    arrivals: Cell<u64>,
+    /// Oldest first.
+    line: Line<Timestamp>,
 }
 
 #[derive(Default)]
 struct Passes(RefCell<Vec<(Weak<()>, Instant)>>);
 
-/// A place in line, given up when it is dropped.
-struct Place<'a>(&'a RetryLimiter, Rank);
+impl Default for RetryLimiter {
+    fn default() -> Self {
+        let (oldest, youngest, window) = Default::default();
+        Self { oldest, youngest, window, line: Line::served_at_both_ends() }
+    }
+}
 
 impl RetryLimiter {
     pub(super) async fn enter(&self, worker: &Transactions, age: Timestamp) -> Option<Pass> {
-        let place = Place(self, (age, self.arrivals.replace(self.arrivals.get() + 1)));
+        let place = self.line.join(age);
         let arrived = worker.now().instant;
         let turn = pin!(async {
             while !worker.any_troubled() {
-                let (passes, most) = poll_fn(|context| place.poll_at_an_end(context.waker())).await;
+                let (passes, most) = match place.wait(|it| (it.is_first || it.is_last).then_some(it.is_first)).await {
+                    true => (&self.oldest, self.window.size()),
+                    false => (&self.youngest, YOUNGEST_MAX),
+                };
                 if let Some(_alive) = passes.issue(most, worker.now().instant) {
                     let has_waited = worker.now().instant > arrived;
                     worker.process().reruns_held.add(has_waited.into());
@@ -112,28 +113,5 @@ impl Passes {
         let pass = (passes.len() < most).then(Arc::default)?;
         passes.push((Arc::downgrade(&pass), now));
         Some(pass)
-    }
-}
-
-impl<'a> Place<'a> {
-    /// Gives the passes for that end of the line, and how many there may be.
-    fn poll_at_an_end(&self, waker: &Waker) -> Poll<(&'a Passes, usize)> {
-        let mut line = self.0.line.borrow_mut();
-        line.insert(self.1, waker.clone());
-        if line.keys().next() == Some(&self.1) {
-            Poll::Ready((&self.0.oldest, self.0.window.size()))
-        } else if line.keys().next_back() == Some(&self.1) {
-            Poll::Ready((&self.0.youngest, YOUNGEST_MAX))
-        } else {
-            Poll::Pending
-        }
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        let mut line = self.0.line.borrow_mut();
-        line.remove(&self.1);
-        [line.values().next(), line.values().next_back()].into_iter().flatten().for_each(Waker::wake_by_ref);
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: neither memory nor waiting grows without bound, and all that ends a transaction is let in, since it frees
 //! memory. No answer rests on anything here.
 //!
-//! The less urgent some work is, the sooner it gives way:
+//! The less urgent some work is, the sooner it gives way. `Request::demand` says which row a request is in.
 //!
 //! | Work | When the thread is behind | Its part of the overlay | Beyond that |
 //! |---|---|---|---|
@@ -17,16 +17,14 @@
 //! When the queue is long, `schedule::backpressure` has new work wait in the routers.
 
 mod deference;
-pub(crate) mod demand;
 mod headroom;
 mod slices;
 
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Failure, Instant, Request, encoded_size};
+use waybill_protocol::{CollectionId, Failure, Instant, Request, Staging, encoded_size};
 
 use crate::admission::deference::Deference;
-use crate::admission::demand::Demand;
 use crate::admission::headroom::Headroom;
 use crate::admission::slices::TimeSlices;
 
@@ -90,20 +88,24 @@ impl Admission {
     }
 
     pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
-        let Demand { is_write, writes_alone_to } = Demand::of(request)?;
-        let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
+        let demand = Some(request.demand()).filter(|it| it.may_shed())?;
+        let is_overlay_full = match demand.staging() {
+            Staging::Unlimited => false,
+            Staging::WholeOverlay => pressure.overlay_bytes >= self.overlay_bytes_max,
+            Staging::ShareOf(collection) => pressure.overlay_bytes >= self.overlay_bytes_for(collection, now),
+        };
         let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX, 2);
-        if pressure.requests >= REQUESTS_MAX || lacks_room || is_write && pressure.overlay_bytes >= bytes_max {
+        if pressure.requests >= REQUESTS_MAX || lacks_room || is_overlay_full {
             return Some(Failure::Overloaded);
         }
         // Work that has begun here is let in, or what it has cost so far would be wasted.
         let is_late = pressure.behind_since.is_some_and(|since| since + LATENESS_MAX <= now);
-        (is_late && request.is_new_work()).then_some(Failure::Congested)
+        (is_late && demand.is_new()).then_some(Failure::Congested)
     }
 
     /// If not, the request waits in its router, which sends it again.
     pub(crate) fn admits_wait_for_lock(&self, request: &Request, pressure: Pressure) -> bool {
-        Demand::of(request).is_none() || pressure.has_room_for(request, PARKED_FOR_LOCKS_BYTES_MAX, 16)
+        !request.demand().may_shed() || pressure.has_room_for(request, PARKED_FOR_LOCKS_BYTES_MAX, 16)
     }
 
     /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their

@@ -1,13 +1,17 @@
-//! Requests that wait for the thread. `env::budget` says when they must, and `admission` in what order.
+//! Requests that wait for the thread. `env::budget` says when they must, and `Request::demand` in what order.
+
+use std::time::Duration;
 
 use crate::admission::Pressure;
-use crate::admission::demand::{backlog_rank, queues};
 use crate::base::wait::Wait;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
 use crate::txn::Transactions;
+
+/// Ordinary work that has waited this long goes ahead of urgent work, so it cannot starve.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 impl Scheduler {
     /// Parks the request if it must wait for the thread, and otherwise gives it back.
@@ -18,13 +22,15 @@ impl Scheduler {
         txns: &mut Transactions,
         task: Box<Task>,
     ) -> Option<Box<Task>> {
-        let waits = match queues(&task.request) {
+        let demand = task.request.demand();
+        let waits = match demand.queues() {
             true => env.break_is_due() || self.waiting.has_backlog(),
             false => env.break_is_overdue(),
         };
         if waits {
             env.counters_mut().backlogged += 1;
-            let rank = backlog_rank(&task.request, env.now().instant);
+            // Work that has had a slice already takes its place behind what has come since.
+            let rank = env.now().instant + if demand.is_urgent() { Duration::ZERO } else { HEAD_START };
             self.park(env, log, txns, task, Wait::Backlog(rank));
             return None;
         }

@@ -99,7 +99,7 @@ impl Scheduler {
         Box::new(Task {
             link,
             id,
-            is_new: request.is_new_work(),
+            is_new: request.demand().is_new(),
             request,
             request_bytes: OnceCell::new(),
             rank,

@@ -2,7 +2,6 @@
 //!
 //! All five are asked, so that the number is known to have been used while any of them is left.
 
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -14,11 +13,11 @@ use waybill_protocol::{
 
 use super::Coordinator;
 use crate::error::Cause;
-use crate::runtime::{Calls, cut_off};
+use crate::runtime::{Backoff, Calls, cut_off};
 
 pub(in crate::commit) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a claim replica's claim result are asked again.
-const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(100));
 /// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
 /// How long a retryable write waits for its claim replicas. It does not wait for a group that has had no primary for as long, but a
@@ -61,20 +60,20 @@ impl<'w> Canvass<'w> {
             }
         };
         self.ask(&worker.process().claim_placement.get(), false);
-        let (mut pause, mut was_stranded) = (*PAUSES.start(), false);
+        let (mut backoff, mut was_stranded) = (PAUSES, false);
         loop {
             let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
-            if pause == *PAUSES.end() || !self.expects_majority(&claim_placement) {
+            if backoff.is_longest() || !self.expects_majority(&claim_placement) {
                 self.ask(&claim_placement, now - began >= SEARCH_AFTER);
             }
-            let ruled = worker.until(now + pause, pin!(self.listen(&claim_placement))).await.flatten();
+            let ruled = worker.until(now + backoff.pause(), pin!(self.listen(&claim_placement))).await.flatten();
             if let Some(claim_result) = ruled {
                 assert!(self.has_majority(), "{attempt:?} would go on with only {:?}", self.claim_results);
                 was_stranded.then(|| report(Stall::Running));
                 return Ok(claim_result);
             }
             if self.claim.insists && self.awaited.is_empty() {
-                worker.sleep(pause).await;
+                worker.sleep(backoff.pause()).await;
             }
             let patience = worker.config().election_wait;
             if worker.is_cut_off() {
@@ -87,13 +86,14 @@ impl<'w> Canvass<'w> {
                 was_stranded = true;
                 report(Stall::Stranded);
             }
-            (self.claim.insists, pause) = (true, (pause * 2).min(*PAUSES.end()));
+            self.claim.insists = true;
+            backoff.double();
         }
     }
 
     /// Returns the gravest claim result, once a majority has ruled or it seems that none will. It never insists.
     pub(in crate::commit) async fn run_briefly(&mut self) -> Option<ClaimResult> {
-        let (worker, mut pause) = (self.worker, *PAUSES.start());
+        let (worker, mut backoff) = (self.worker, PAUSES);
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
             let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
@@ -105,12 +105,12 @@ impl<'w> Canvass<'w> {
                 return self.claim_results.into_iter().flatten().max();
             }
             self.ask(&claim_placement, false);
-            match worker.until(now + pause, pin!(self.listen(&claim_placement))).await {
+            match worker.until(now + backoff.pause(), pin!(self.listen(&claim_placement))).await {
                 Some(Some(claim_result)) => return Some(claim_result),
-                Some(None) => worker.sleep(pause).await,
+                Some(None) => worker.sleep(backoff.pause()).await,
                 None => {}
             }
-            pause = (pause * 2).min(*PAUSES.end());
+            backoff.double();
         }
     }
 

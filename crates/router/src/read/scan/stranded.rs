@@ -21,9 +21,10 @@ use waybill_protocol::{Instant, ReadTime};
 use super::Scan;
 use crate::error::{Cause, Fault};
 use crate::operation::Operation;
+use crate::runtime::Backoff;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const SLOW: Duration = Duration::from_millis(500);
+const SLOW: Backoff = Backoff::new(Duration::from_millis(500), Duration::MAX);
 
 /// The places whose pages are awaited, oldest first, and since when.
 #[derive(Default)]
@@ -56,15 +57,16 @@ impl Scan {
         // Only the first try ends at once, since a group may be answering reads before it has answered a ping.
         let (mut grace, mut patience) = (None, SLOW);
         loop {
-            let stranded = self.until_stranded(operation, places, grace, (asks, patience));
+            let stranded = self.until_stranded(operation, places, grace, (asks, patience.pause()));
             let place = match select(pin!(read()), pin!(stranded)).await {
                 Either::Left((result, _)) => return result,
                 Either::Right((place, _)) => place,
             };
             Box::pin(self.await_group(operation, place, time)).await?;
             asks.0.take();
+            grace = Some(LOOK_EVERY);
             // Or a group that is merely slow would never be waited for.
-            (grace, patience) = (Some(LOOK_EVERY), patience.saturating_mul(2));
+            patience.double();
         }
     }
 
@@ -101,7 +103,7 @@ impl Scan {
                 && holds_others_up(
                     operation,
                     since,
-                    if self.lacks_primary(operation, place) { Duration::ZERO } else { SLOW },
+                    if self.lacks_primary(operation, place) { Duration::ZERO } else { SLOW.pause() },
                 )
             {
                 let name = GroupEntry::name_of(self.streams[place].group);

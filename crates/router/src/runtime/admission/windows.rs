@@ -4,13 +4,12 @@
 //! or frees one may wait here, so the line is in no deadlock.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::pin::pin;
-use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use waybill_protocol::{GroupId, Instant, Term};
 
+use super::Line;
 use crate::error::Cause;
 use crate::runtime::Runtime;
 use crate::runtime::links::overloaded;
@@ -26,7 +25,6 @@ const UNLIMITED: usize = usize::MAX;
 #[derive(Default)]
 pub(in crate::runtime) struct Windows {
     groups: BTreeMap<GroupId, Window>,
-    arrivals: u64,
 }
 
 #[derive(Default)]
@@ -35,32 +33,24 @@ struct Window {
     /// Who said so, and when.
     term: Term,
     heard_at: Instant,
-    /// By arrival.
-    line: BTreeMap<u64, Waker>,
-    /// The last arrival that there is room for.
-    called_through: u64,
-}
-
-/// A place in line, given up when it is dropped.
-struct Place<'a> {
-    worker: &'a Runtime,
-    group: GroupId,
-    arrival: u64,
+    line: Line<()>,
 }
 
 impl Runtime {
     /// If not, the caller must `await_window`.
     pub(crate) fn try_window(&self, group: GroupId) -> bool {
         let mut windows = self.local().windows.borrow_mut();
-        let Some(window) = windows.groups.get_mut(&group) else { return true };
-        let has_room = window.room > window.line.len();
-        window.room -= usize::from(has_room);
-        has_room
+        windows.groups.get_mut(&group).is_none_or(|window| window.take_room_if(window.room > window.line.len()))
     }
 
     pub(crate) async fn await_window(&self, group: GroupId) -> Result<(), Cause> {
-        let place = Place { worker: self, group, arrival: self.local().windows.borrow_mut().next_arrival() };
-        let turn = pin!(poll_fn(|context| place.poll(context.waker())));
+        let windows = &self.local().windows;
+        let Some(place) = windows.borrow().groups.get(&group).map(|window| window.line.join(())) else { return Ok(()) };
+        let turn = pin!(place.wait(|position| {
+            let mut windows = windows.borrow_mut();
+            let window = windows.groups.get_mut(&group).expect("a window is kept while anyone waits for it");
+            window.take_room_if(position.is_called).then_some(())
+        }));
         self.until(self.now().instant + WAIT_MAX, turn).await.ok_or_else(|| overloaded(group))
     }
 }
@@ -77,43 +67,20 @@ impl Windows {
         self.groups.retain(|&group, window| {
             let has_lapsed = serving_term(group) != Some(window.term) || now - window.heard_at >= LIFETIME;
             window.set_room(if has_lapsed { UNLIMITED } else { window.room.max(TRICKLE) });
-            !has_lapsed || !window.line.is_empty()
+            !has_lapsed || window.line.len() > 0
         });
-    }
-
-    fn next_arrival(&mut self) -> u64 {
-        self.arrivals += 1;
-        self.arrivals
     }
 }
 
 impl Window {
     fn set_room(&mut self, room: usize) {
-        (self.room, self.called_through) = (room, 0);
-        for (&arrival, waker) in self.line.iter().take(room) {
-            self.called_through = arrival;
-            waker.wake_by_ref();
-        }
+        self.room = room;
+        self.line.call(room);
     }
-}
 
-impl Place<'_> {
-    fn poll(&self, waker: &Waker) -> Poll<()> {
-        let mut windows = self.worker.local().windows.borrow_mut();
-        let Some(window) = windows.groups.get_mut(&self.group) else { return Poll::Ready(()) };
-        if window.room > 0 && self.arrival <= window.called_through {
-            window.room -= 1;
-            return Poll::Ready(());
-        }
-        window.line.insert(self.arrival, waker.clone());
-        Poll::Pending
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        if let Some(window) = self.worker.local().windows.borrow_mut().groups.get_mut(&self.group) {
-            window.line.remove(&self.arrival);
-        }
+    fn take_room_if(&mut self, may_go: bool) -> bool {
+        let goes = may_go && self.room > 0;
+        self.room -= usize::from(goes);
+        goes
     }
 }

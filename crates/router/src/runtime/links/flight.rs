@@ -10,6 +10,7 @@ use waybill_protocol::{
 
 use super::Watch;
 use super::outbox::Outgoing;
+use crate::runtime::Backoff;
 
 /// A group says when a write is queued for a lock, and while it is getting on with a long batch. This is for all other waits.
 pub(super) const STALLED_AFTER: Duration = Duration::from_millis(50);
@@ -28,7 +29,7 @@ pub(super) struct Flight {
     /// Then, or when its group last said that it was getting on.
     pub(super) moved_at: Instant,
     pub(super) resend_due: Instant,
-    pub(super) resend_after: Duration,
+    pub(super) resend_after: Backoff,
     pub(super) watch: Option<Watch>,
     pub(super) stall_due: Instant,
     /// What the watching groups were last told.
@@ -61,7 +62,7 @@ impl Flight {
     }
 
     pub(super) fn is_statement(&self) -> bool {
-        matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+        matches!(&self.message, RouterMessage::Request { request, .. } if request.demand().is_statement())
     }
 
     /// Whether it counts on its group to know if its route is stale.

@@ -148,7 +148,7 @@ impl Links {
                 flight.resends += u32::from(flight.was_sent);
                 flight.was_sent = true;
                 if was_holding_back || bytes >> 20 > 0 {
-                    flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
+                    flight.resend_due = now + flight.resend_after.pause() + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
                 }
             }
         }

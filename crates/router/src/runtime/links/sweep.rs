@@ -10,6 +10,7 @@ use super::flight::Waiter;
 use super::outbox::Outgoing;
 use super::{Links, NodeId, cut_off, usurped};
 use crate::error::Cause;
+use crate::runtime::Backoff;
 
 pub(super) const SWEEP_GAP: Duration = Duration::from_millis(5);
 /// With thousands in flight the gap widens, or sweeping a backlog would take the time that is needed to drain it.
@@ -17,8 +18,7 @@ const SWEEP_GAP_PER_FLIGHT: Duration = Duration::from_micros(15);
 /// Complaints of a silent primary must still come often enough to count.
 const SWEEP_GAP_MAX: Duration = Duration::from_millis(40);
 /// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
-pub(super) const RESEND_AFTER: Duration = Duration::from_secs(1);
-const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
+pub(super) const RESEND_AFTER: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 const BACKLOG_AT_ONCE: u32 = 64;
 const BACKLOG_SPACING: Duration = Duration::from_micros(600);
 const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
@@ -57,8 +57,8 @@ impl Links {
                 waker.wake_by_ref();
             }
             if now >= flight.resend_due {
-                flight.resend_after = (flight.resend_after * 2).min(RESEND_AFTER_MAX);
-                flight.resend_due = now + flight.resend_after;
+                flight.resend_after.double();
+                flight.resend_due = now + flight.resend_after.pause();
                 self.outbox.push(Outgoing::Request(id));
             }
             if now >= flight.stall_due {
@@ -103,7 +103,7 @@ impl Links {
             if place > BACKLOG_AT_ONCE && flight.is_statement() {
                 (flight.resend_due, flight.queued) = (now + spacing * (place - BACKLOG_AT_ONCE), Stall::Stranded);
             } else {
-                flight.resend_due = now + RESEND_AFTER;
+                flight.resend_due = now + RESEND_AFTER.pause();
                 self.outbox.push(Outgoing::Request(id));
             }
         }
