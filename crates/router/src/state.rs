@@ -9,6 +9,7 @@ use crate::router::Router;
 pub(crate) struct Process {
     pub(crate) runtime: crate::runtime::Shared,
     pub(crate) routing: crate::routing::Shared,
+    pub(crate) recovery: crate::commit::recovery::Shared,
     pub(crate) commit: crate::commit::Shared,
     pub(crate) transaction: crate::transaction::Shared,
     pub(crate) replays: crate::replays::Shared,
@@ -27,6 +28,7 @@ pub(crate) struct Core {
     pub(crate) router: Router,
     pub(crate) runtime: crate::runtime::Local,
     pub(crate) routing: crate::routing::Local,
+    pub(crate) recovery: crate::commit::recovery::Local,
     pub(crate) commit: crate::commit::Local,
     pub(crate) transaction: crate::transaction::Local,
     pub(crate) replays: crate::replays::Local,
@@ -43,6 +45,7 @@ impl Process {
     pub(crate) fn new(config: Config, seed: u64) -> Self {
         Self {
             routing: Default::default(),
+            recovery: Default::default(),
             commit: Default::default(),
             transaction: crate::transaction::Shared::new(&config),
             replays: Default::default(),
@@ -65,6 +68,7 @@ impl Core {
             runtime: crate::runtime::Local::new(&router.0.runtime, now),
             router,
             routing: Default::default(),
+            recovery: Default::default(),
             commit: Default::default(),
             transaction: Default::default(),
             replays: Default::default(),

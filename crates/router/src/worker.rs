@@ -91,7 +91,7 @@ impl Worker {
                 if self.driver().links().is_outdated(nearest) => {}
             NodeMessage::InDoubt(_) if self.group_incarnations().of(from.group).is_none() => {}
             NodeMessage::Reply { id, clock, epoch, result, effort } => {
-                epoch.into_iter().for_each(|began| self.epochs().hear(began));
+                epoch.into_iter().for_each(|began| self.recovery().hear_of_epoch(began));
                 self.observe_time(clock);
                 self.driver().links().handle_reply(now.instant, from, id, result, effort);
             }
@@ -204,8 +204,7 @@ impl Worker {
         self.adopt_late_removal_if_any();
         self.spread_primaries();
         self.tend_claim_replicas();
-        self.send_reports_if_any();
-        self.report_new_numbers_if_any();
+        self.recovery().resume_reports();
         self.renew_view_holders_if_due();
         self.expire_cursors();
         self.look_for_refreshes_if_due();

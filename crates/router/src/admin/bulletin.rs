@@ -66,6 +66,6 @@ impl Admin {
     }
 
     fn bulletins_valid_since(&self) -> i64 {
-        self.epochs().time_before(self.tick(), VALID_FOR).seconds().into()
+        self.recovery().time_before(self.tick(), VALID_FOR).seconds().into()
     }
 }

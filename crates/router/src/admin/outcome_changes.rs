@@ -150,7 +150,7 @@ impl Admin {
         };
         let mut described = Vec::new();
         for id in ids_in(CollectionId::LOSS_WATERMARKS).filter_map(|id| id.as_i64()) {
-            let page = self.list_loss_watermarks(Some(rawdoc! { "$eq": id })).await?;
+            let page = self.recovery().list_loss_watermarks(Some(rawdoc! { "$eq": id })).await?;
             described.extend(page.into_iter().flat_map(|(highest, _)| describe_lost(highest)));
         }
         let ids = Vec::from_iter(ids_in(CollectionId::OUTCOMES).filter_map(|id| id.as_str()));

@@ -102,8 +102,8 @@ impl Operation {
                     for marker in self.worker.unknown_markers().await? {
                         self.worker.delete_from_catalog(OUTCOMES, trusted(&marker).to_owned()).await?;
                     }
-                    self.worker.give_up_forgotten_groups().await?;
-                    self.worker.forget_ids_before_loss().await
+                    self.worker.recovery().give_up_forgotten_groups().await?;
+                    self.worker.recovery().forget_ids_before_loss().await
                 }
             }
         })
@@ -178,7 +178,7 @@ impl Operation {
             };
             // This router may not have heard of the loss yet, nor of the numbers that the restore has just made old.
             worker.load_groups().await?;
-            worker.refresh_loss_watermarks().await?;
+            worker.recovery().refresh_loss_watermarks().await?;
             let marks =
                 stream::iter(&listed).map(|listing| worker.mark_erased(listing, were_restored, backup, erasure));
             marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
@@ -220,10 +220,12 @@ impl Admin {
     ) -> Result<(Vec<Document>, Option<Place>), Cause> {
         Ok(match place {
             Place::Group(..) => return Err(Place::refusal()),
-            Place::Lost(after) => match self.list_loss_watermarks(after.map(|id| rawdoc! { "$gt": id })).await? {
-                Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
-                None => (Vec::new(), Some(Place::Inherited(String::new()))),
-            },
+            Place::Lost(after) => {
+                match self.recovery().list_loss_watermarks(after.map(|id| rawdoc! { "$gt": id })).await? {
+                    Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
+                    None => (Vec::new(), Some(Place::Inherited(String::new()))),
+                }
+            }
             Place::Inherited(after) => {
                 let filter = rawdoc! { "_id": { "$gt": after } };
                 // A later restore adds commits, and takes marks back, for documents that the snapshot lacks.
@@ -266,7 +268,8 @@ impl Admin {
     /// What is needed to read the other documents of a listing.
     pub(super) async fn describe_context(&self) -> Result<Vec<Document>, Cause> {
         let mut documents = self.describe_naming().await?;
-        documents.extend(self.may_lack_old_numbers().await?.then(|| unknown_marker(None).into_bytes().into()));
+        documents
+            .extend(self.recovery().may_lack_old_numbers().await?.then(|| unknown_marker(None).into_bytes().into()));
         Ok(documents)
     }
 

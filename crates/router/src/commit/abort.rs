@@ -5,7 +5,7 @@ use std::fmt;
 use waybill_catalog::GroupEntry;
 use waybill_protocol::{AbortReason, GroupId};
 
-use super::status::FENCED;
+use super::fences::FENCED;
 use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
 
 pub(super) const SPLIT: &str = "some of its commands were sent to another router";

@@ -7,12 +7,15 @@ mod abort;
 mod claims;
 mod commit_search;
 mod ended_sessions;
+mod fences;
 mod freshness_probe;
 mod hold;
-mod recovery;
+pub(crate) mod recovery;
 mod settle;
 mod status;
 mod token;
+
+use std::ops::Deref;
 
 use waybill_protocol::{Attempt, GroupId};
 
@@ -23,33 +26,34 @@ use self::freshness_probe::EarlyProbes;
 pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
-pub(crate) use self::recovery::Epoch;
-use self::recovery::{CompleteIn, Epochs, LossWatermarks, NewNumbers, Reports, Witness};
+pub use self::recovery::Recovery;
+pub(crate) use self::recovery::{Epoch, lost_outcome};
 pub(crate) use self::settle::{Tally, VoteRequest};
-pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
 pub use self::token::RecoveryToken;
-use crate::handle::{handle, own_state};
+use crate::handle::own_state;
 use crate::routing::Routing;
 use crate::runtime::Chores;
 use crate::stats::{Counter, Stats};
 
-handle! {
-    /// Claims on IDs, votes, and the settling of what is in doubt.
-    Coordinator after Routing
-}
+/// Claims on IDs, votes, and the settling of what is in doubt.
+#[derive(Clone)]
+pub struct Coordinator(Recovery);
 own_state!(Coordinator in commit);
+
+/// It passes over `Recovery`, so that no call into that is hidden.
+impl Deref for Coordinator {
+    type Target = Routing;
+
+    fn deref(&self) -> &Routing {
+        &self.0
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Shared {
-    epochs: Epochs,
     early_probes: EarlyProbes,
     claim_placement: KnownClaimPlacement,
-    loss_watermarks: LossWatermarks,
-    reports: Reports,
-    witness: Witness,
-    new_numbers: NewNumbers,
-    complete_in: CompleteIn,
     holds: Holds,
     settled: Counter,
 }
@@ -62,10 +66,6 @@ pub(crate) struct Local {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
     LoadGroups,
-    ReadLossWatermarks,
-    SendReports,
-    BearWitness,
-    ReportNewNumbers,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),
@@ -79,20 +79,19 @@ impl Shared {
 }
 
 impl Coordinator {
-    pub(crate) fn epochs(&self) -> &Epochs {
-        &self.process().epochs
+    pub(crate) fn of(routing: &Routing) -> Self {
+        Self(Recovery::of(routing))
     }
 
-    pub(crate) fn is_any_group_usurped(&self) -> bool {
-        self.directory().groups().into_iter().any(|group| self.is_usurped(group))
+    pub fn recovery(&self) -> &Recovery {
+        &self.0
     }
 
     /// A group asks any router to settle its transactions, so every router must come to know every group.
     pub(crate) fn keep_groups_current(&self) {
         self.start_chore(Chore::LoadGroups, async |worker| {
             worker.load_groups().await?;
-            worker.bear_witness();
-            worker.read_loss_watermarks_ahead();
+            worker.recovery().review_losses();
             worker.confirm_routes_ahead();
             Ok(())
         });

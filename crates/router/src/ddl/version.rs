@@ -26,7 +26,7 @@ impl Operation {
     pub async fn finalize_upgrade(&mut self, version: u64) -> Result<()> {
         perform!(self, async {
             Ddl::of(&self.worker).finalize(version).await?;
-            self.worker.note_that_untold_groups_are_listed().await
+            self.worker.recovery().note_that_untold_groups_are_listed().await
         })
     }
 

@@ -6,7 +6,7 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
     Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
-    Reply, Request, Rule, Term, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
+    Reply, Request, Rule, Term, Write, WriteScope, Written, replaced_meanwhile,
 };
 
 use super::Operation;
@@ -26,7 +26,7 @@ impl Operation {
         }
         // A successor has seen none of the changes from before its time, and only the page's own has been checked.
         if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
-            let listed_by = Timestamp(self.worker.group_incarnations().successors_listed_by());
+            let listed_by = self.worker.group_incarnations().mark().time();
             page.unchanged_since = page.time.min(listed_by);
         }
         Ok(page)
@@ -96,9 +96,9 @@ impl Operation {
         // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
         let group_incarnations = self.worker.group_incarnations();
         let (successors, is_joining) =
-            (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(index_shard));
+            (group_incarnations.mark(), group_incarnations.is_joining_successor(index_shard));
         let (_, entries) = self.ask(route, index_shard, lookup).await?;
-        Ok(entries.filter(|_| !is_joining && group_incarnations.successors_listed_by() == successors))
+        Ok(entries.filter(|_| !is_joining && group_incarnations.mark() == successors))
     }
 
     pub(crate) async fn ask<Q: Ask>(
@@ -201,7 +201,7 @@ impl Operation {
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
             }
             // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
-            let sent_under = group_incarnations.successors_listed_by();
+            let sent_under = group_incarnations.mark();
             if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }

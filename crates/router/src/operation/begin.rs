@@ -34,7 +34,7 @@ impl Operations {
                 // This router may not yet have heard of an epoch, which raises the cluster's time.
                 Box::pin(self.observe(at, None, context)).await?;
             }
-            limit.clone().apply(std::pin::pin!(self.make_safe(at))).await?;
+            limit.clone().apply(std::pin::pin!(self.recovery().make_safe(at))).await?;
         }
         let mut first_claim = None;
         let scope = match context.mode {
@@ -94,7 +94,7 @@ impl Operation {
             return Err(self.fail(Cause::new(Code::NoSuchTransaction, message)));
         }
         if let Some(id) = self.transaction_id() {
-            self.worker.check_sent_since_loss(id, self.client_time).map_err(|cause| self.fail(cause))?;
+            self.worker.recovery().check_sent_since_loss(id, self.client_time).map_err(|cause| self.fail(cause))?;
         }
         self.transaction_mut().into_iter().for_each(|transaction| transaction.claimed_in = epoch);
         Ok(())

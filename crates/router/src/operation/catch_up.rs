@@ -135,7 +135,7 @@ impl Operation {
         if !moves_freely {
             try_join_all(groups.iter().map(|&group| self.read_nothing(group, fresh))).await.map_err(or_conflict)?;
         }
-        let (epoch, to) = (self.worker.epochs().current(), self.worker.tick());
+        let (epoch, to) = (self.worker.recovery().epoch(), self.worker.tick());
         let Some(transaction) = self.transaction_mut() else { return Ok(()) };
         if moves_freely {
             (transaction.snapshot, transaction.epoch) = (to, epoch);
@@ -152,8 +152,7 @@ impl Operation {
     /// Whether a first statement had better wait for the answers: a group whose primary is new, or that has taken a lost one's
     /// place, may be unable to serve the router's time at all.
     pub(crate) fn may_be_far_behind(&self, groups: &[GroupId]) -> bool {
-        let precedes_successor =
-            self.snapshot() < Some(Timestamp(self.worker.group_incarnations().successors_listed_by()));
+        let precedes_successor = self.snapshot() < Some(self.worker.group_incarnations().mark().time());
         // A router hears of an epoch's leap in pings, and of the epoch only in a reply.
         let may_have_leapt = self.transaction().is_some_and(|it| !it.epoch.is_safe(it.snapshot));
         self.moves_freely()

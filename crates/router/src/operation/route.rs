@@ -63,7 +63,7 @@ impl Operation {
             }
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.
-                transaction.start_no_earlier_than(self.worker.epochs().current(), route.entry().moved_at());
+                transaction.start_no_earlier_than(self.worker.recovery().epoch(), route.entry().moved_at());
             }
         } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
             let forgotten = rarely(|| self.worker.forgotten()).await?;
@@ -107,7 +107,7 @@ impl Operation {
         let reachable = match &mut self.scope {
             Scope::Snapshot(Some(at)) => *at >= placed_at,
             Scope::Transaction(transaction) => {
-                transaction.start_no_earlier_than(self.worker.epochs().current(), placed_at)
+                transaction.start_no_earlier_than(self.worker.recovery().epoch(), placed_at)
             }
             _ => true,
         };

@@ -15,9 +15,10 @@ use waybill_protocol::GroupId;
 
 use super::Operation;
 use crate::error::Cause;
+use crate::routing::LossMark;
 
-/// With what `successors_listed_by` was when the first write to it that ran was sent.
-type Written<T> = (T, u64);
+/// With the mark from when the first write to it that ran was sent.
+type Written<T> = (T, LossMark);
 
 #[derive(Default)]
 pub(crate) struct WrittenGroups {
@@ -27,14 +28,14 @@ pub(crate) struct WrittenGroups {
 }
 
 impl WrittenGroups {
-    pub(super) fn note_group(&self, group: GroupId, sent_under: u64) {
+    pub(super) fn note_group(&self, group: GroupId, sent_under: LossMark) {
         let mut groups = self.groups.borrow_mut();
         if groups.iter().all(|(other, _)| *other != group) {
             groups.push((group, sent_under));
         }
     }
 
-    pub(super) fn note_route(&self, route: &Arc<Route>, sent_under: u64) {
+    pub(super) fn note_route(&self, route: &Arc<Route>, sent_under: LossMark) {
         let (mut routes, id) = (self.routes.borrow_mut(), route.entry().id);
         if !id.is_system() && routes.iter().all(|(other, _)| other.entry().id != id) {
             routes.push((route.clone(), sent_under));
@@ -70,7 +71,7 @@ impl Operation {
         }
         let routes = self.written.routes.borrow().clone();
         for (route, since) in routes {
-            if since == incarnations.successors_listed_by() {
+            if since == incarnations.mark() {
                 continue;
             }
             for group in self.worker.load_groups().await? {

@@ -148,7 +148,7 @@ impl Reads {
             return Ok(());
         }
         if !kept.is_listed.swap(true, Relaxed) {
-            let since = self.epochs().time_before(self.tick(), self.config().session_idle_limit);
+            let since = self.recovery().time_before(self.tick(), self.config().session_idle_limit);
             while self.delete_from_catalog(Bulletins, of_dead_router(since.seconds().into())).await? {}
         }
         let list = self.read_catalog(Bulletins, own()).await?;

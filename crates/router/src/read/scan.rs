@@ -80,7 +80,7 @@ impl Scan {
         if self.streams.iter().any(|stream| stream.group != GroupId::CATALOG) {
             return operation.check_epoch(self.time);
         }
-        operation.worker.epochs().note_catalog_time(self.time);
+        operation.worker.recovery().note_catalog_time(self.time);
         Ok(())
     }
 

@@ -165,7 +165,7 @@ impl Replays {
                 continue;
             }
             for &session in &names {
-                if self.may_be_transaction_before_loss(TransactionId { session, number }).await? {
+                if self.recovery().may_be_transaction_before_loss(TransactionId { session, number }).await? {
                     break 'search;
                 }
             }

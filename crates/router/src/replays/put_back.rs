@@ -16,14 +16,14 @@ use crate::error::Cause;
 impl Replays {
     /// It fails with `HostUnreachable` if no group answers.
     pub async fn check_not_put_back(&self, id: TransactionId) -> Result<(), Cause> {
-        if !self.may_be_blind(id.session) || !self.may_lack_witness() {
+        if !self.recovery().may_have_run_unseen(id.session) {
             return Ok(());
         }
         let unheard = || Cause::new(Code::HostUnreachable, "no group answers this router");
         let batches = self.unless_electing(self.batches_at_last_erasure()).await?.ok_or_else(unheard)?;
         let is_old = async {
             self.heed_numbers_put_back(batches).await?;
-            Ok(batches > 0 && self.may_be_transaction_before_loss(id).await?)
+            Ok(batches > 0 && self.recovery().may_be_transaction_before_loss(id).await?)
         };
         if self.unless_electing(is_old).await? == Some(false) { Ok(()) } else { Err(lost_outcome()) }
     }
@@ -32,7 +32,7 @@ impl Replays {
     pub(super) async fn heed_numbers_put_back(&self, batches: u64) -> Result<(), Cause> {
         let heeded = &self.process().heeded_batches;
         if heeded.load(SeqCst) < batches {
-            self.refresh_loss_watermarks().await?;
+            self.recovery().refresh_loss_watermarks().await?;
             heeded.fetch_max(batches, SeqCst);
         }
         Ok(())

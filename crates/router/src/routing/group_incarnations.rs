@@ -39,6 +39,21 @@ pub(crate) struct GroupIncarnations {
     all_confirmed_for: futures::lock::Mutex<u64>,
 }
 
+/// How much a router had heard of losses at some moment. The default is from before it had heard of any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LossMark(u64);
+
+impl LossMark {
+    pub(crate) fn has_losses(self) -> bool {
+        self.0 > 0
+    }
+
+    /// Every successor that the router had heard of was listed by this time.
+    pub(crate) fn time(self) -> Timestamp {
+        Timestamp(self.0)
+    }
+}
+
 struct Listed {
     group_incarnation: GroupIncarnation,
     forgot_through: CollectionId,
@@ -71,14 +86,18 @@ impl GroupIncarnations {
         self.losses.fetch_max(all.iter().map(|entry| entry.losses).sum(), SeqCst);
     }
 
-    /// It rises whenever this router hears of one.
-    pub(crate) fn successors_listed_by(&self) -> u64 {
+    /// It rises whenever this router hears of a successor.
+    pub(crate) fn mark(&self) -> LossMark {
+        LossMark(self.successors_listed_by())
+    }
+
+    fn successors_listed_by(&self) -> u64 {
         self.successors_listed_by.load(SeqCst)
     }
 
-    /// Whether this router has heard of a successor to the group since `successors_listed_by` was this.
-    pub(crate) fn has_successor_since(&self, group: GroupId, since: u64) -> bool {
-        lock(&self.listed).get(&group).is_some_and(|listed| listed.succeeded_by > since)
+    /// Whether this router has heard of a successor to the group since the mark.
+    pub(crate) fn has_successor_since(&self, group: GroupId, since: LossMark) -> bool {
+        lock(&self.listed).get(&group).is_some_and(|listed| listed.succeeded_by > since.0)
     }
 
     pub(crate) fn has_successors(&self) -> bool {

@@ -40,6 +40,7 @@ pub(crate) use self::cluster_version::CLUSTER_VERSION_ID;
 use self::directory::Directory;
 use self::first_contact::FirstContact;
 use self::group_incarnations::GroupIncarnations;
+pub(crate) use self::group_incarnations::LossMark;
 use self::key::Secrets;
 pub use self::key::Signature;
 pub(crate) use self::key::Signer;

@@ -30,7 +30,7 @@ pub(crate) struct CatalogWrite {
     pub(crate) image: Option<Document>,
 }
 
-/// Once a router knows of a loss, every retryable write and transaction needs the catalog's record of it. Implemented in `commit`.
+/// Once a router knows of a loss, every retryable write and transaction needs the catalog's record of it. Implemented in `commit::recovery`.
 pub(crate) trait LossRecords {
     /// Whether they have been read since the catalog listed exactly these successors. If not, it takes a step towards that.
     async fn are_ready_for(&self, successors: Vec<(GroupId, GroupIncarnation)>) -> Result<bool, Cause>;

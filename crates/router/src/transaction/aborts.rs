@@ -33,20 +33,21 @@ impl UnreportedAbort {
 impl Transactions {
     /// Their statuses would otherwise be unknown.
     fn report_unprepared_with_lost_anchors(&self) {
-        for (id, anchored) in self.take_own_anchored() {
+        for (id, anchored) in self.recovery().take_own_anchored() {
             let mut shard = self.process().sessions.0.shard(&id);
             let Some(session) = shard.get_mut(&id).filter(|it| it.stage.attempt() == Some(anchored.name)) else {
                 continue;
             };
             self.abort_session(session, &Abort::EpochEnded.to_string());
             if matches!(session.stage, Stage::Aborted { .. }) {
-                self.note_ended(id, Reservation { end: session.number, state: ReservationState::Ended, ..anchored });
+                self.recovery()
+                    .note_ended(id, Reservation { end: session.number, state: ReservationState::Ended, ..anchored });
             }
         }
     }
 
     pub(crate) fn report_aborts_at_risk(&self) {
-        let is_any_lost = self.is_any_group_usurped();
+        let is_any_lost = self.recovery().is_any_group_usurped();
         if !is_any_lost && !self.group_incarnations().has_successors() {
             return;
         }
@@ -54,9 +55,9 @@ impl Transactions {
         for mut shard in self.process().sessions.0.shards() {
             for (&session, state) in shard.iter_mut() {
                 state.unreported_abort.observe(state.number, &state.stage);
-                let is_at_risk = |it: &mut (u64, Epoch)| is_any_lost || self.epochs().has_ended(it.1);
+                let is_at_risk = |it: &mut (u64, Epoch)| is_any_lost || self.recovery().has_epoch_ended(it.1);
                 if let Some((number, epoch)) = state.unreported_abort.aborted.take_if(is_at_risk) {
-                    self.note_refused(TransactionId { session, number }, epoch);
+                    self.recovery().note_refused(TransactionId { session, number }, epoch);
                 }
             }
         }

@@ -49,13 +49,10 @@ impl Transactions {
         }
     }
 
-    /// In a blind bucket it always does, since only that claim shows the ID to be new. So it does if it has heard of a loss
-    /// since it began, which may have taken some of the claim replicas that hold its anchor.
     pub(super) fn needs_claim_to_commit(&self, transaction: &Transaction) -> bool {
         let Anchor { group, is_held, began_in, .. } = &*transaction.anchor;
         let votes = |group| transaction.voters().contains(group) || !Rule::AnchorMustVote.holds();
         !(is_held.load(Relaxed) && group.get().is_some_and(votes))
-            || self.may_be_blind(transaction.id.session)
-            || self.epochs().has_ended(*began_in)
+            || self.recovery().distrusts_anchor(transaction.id.session, *began_in)
     }
 }

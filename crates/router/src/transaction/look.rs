@@ -21,7 +21,7 @@ impl Transactions {
     }
 
     fn vouches_for(&self, stage: &Stage) -> bool {
-        matches!(stage, Stage::Committed { wrote_in: Some(epoch) } if !self.epochs().has_ended(*epoch))
+        matches!(stage, Stage::Committed { wrote_in: Some(epoch) } if !self.recovery().has_epoch_ended(*epoch))
     }
 
     async fn look(&self, id: TransactionId) -> Result<Status, Cause> {
@@ -35,9 +35,9 @@ impl Transactions {
         let glimpse = self.look_in_groups(id).await?;
         if glimpse == Glimpse::Committed {
             Ok(Status::Committed)
-        } else if is_fenced && glimpse == Glimpse::Refused && self.is_beyond_doubt(id).await? {
+        } else if is_fenced && glimpse == Glimpse::Refused && self.recovery().is_beyond_doubt(id).await? {
             Ok(Status::Aborted)
-        } else if self.may_precede_loss(id).await? {
+        } else if self.recovery().may_precede_loss(id).await? {
             Err(lost_outcome())
         } else {
             Ok(Status::Unsettled)

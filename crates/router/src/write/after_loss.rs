@@ -1,4 +1,4 @@
-//! Retryable writes whose numbers are from before a loss; see `commit::loss_watermarks`.
+//! Retryable writes whose numbers are from before a loss; see `commit::recovery::loss_watermarks`.
 //!
 //! Invariant: none of them runs, in any group or collection. It may have run already, and its receipt may be lost. So it is
 //! answered from a receipt that is left, or else its outcome is unknown. That answer leaves no receipt.
@@ -22,7 +22,7 @@ impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
     pub(crate) async fn loss_watermark(&self) -> Result<Option<TransactionId>, Cause> {
         match self.retryable_id().filter(|_| self.worker.group_incarnations().has_successors()) {
-            Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
+            Some(id) => Ok(Box::pin(self.worker.recovery().may_precede_loss(id)).await?.then_some(id)),
             None => Ok(None),
         }
     }
@@ -37,13 +37,13 @@ impl Operation {
         }
         let mut unheard = Vec::new();
         for id in highest {
-            if !self.worker.may_precede_loss(id).await? {
+            if !self.worker.recovery().may_precede_loss(id).await? {
                 unheard.push(id);
             }
         }
         for ids in unheard.chunks(BARS_AT_ONCE) {
             self.worker.bar_everywhere(ids).await?;
-            self.worker.add_old_numbers(ids).await?;
+            self.worker.recovery().add_old_numbers(ids).await?;
         }
         Ok(())
     }

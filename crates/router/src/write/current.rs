@@ -15,7 +15,7 @@ const SEARCHES_MAX: usize = 4;
 impl Operation {
     pub(crate) async fn try_to_catch_up(&mut self, route: &Arc<Route>, groups: &[GroupId]) -> Result<(), Cause> {
         let is_behind = self.hear_each(route, groups).await? > self.snapshot();
-        let has_ended = self.transaction().is_some_and(|it| self.worker.epochs().has_ended(it.epoch));
+        let has_ended = self.transaction().is_some_and(|it| self.worker.recovery().has_epoch_ended(it.epoch));
         if !(is_behind || has_ended && self.moves_freely()) {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! The order of the router's handles, which ARCHITECTURE.md describes.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -31,6 +32,7 @@ const ORDER: &[&str] = &[
 const OWNERS: &[(&str, &str)] = &[
     ("Runtime", "runtime/"),
     ("Routing", "routing/"),
+    ("Recovery", "commit/recovery/"),
     ("Coordinator", "commit/"),
     ("Transactions", "transaction/"),
     ("Replays", "replays/"),
@@ -61,6 +63,53 @@ const ALLOWED: &[(&str, &str)] = &[
     ("commit/recovery/loss_watermarks.rs", "`impl Routing`, which belongs in routing/"),
     ("ddl/repair.rs", "`impl Routing`, which belongs in routing/"),
     ("read/cursor.rs", "`impl Transactions`, which belongs in transaction/"),
+];
+
+/// Each file that calls into `Recovery`, and what it calls. Whoever changes such a file must understand losses, so let this list shrink:
+/// put new work that follows a loss behind one of these calls.
+const CALLS_INTO_RECOVERY: &[(&str, &[&str])] = &[
+    ("admin/bulletin.rs", &["time_before"]),
+    ("admin/outcome_changes.rs", &["list_loss_watermarks"]),
+    (
+        "admin/outcomes.rs",
+        &[
+            "forget_ids_before_loss",
+            "give_up_forgotten_groups",
+            "list_loss_watermarks",
+            "may_lack_old_numbers",
+            "refresh_loss_watermarks",
+        ],
+    ),
+    ("commit/claims/claim.rs", &["check_claim", "epoch", "note_refused", "witness_write"]),
+    ("commit/mod.rs", &["review_losses"]),
+    ("commit/settle.rs", &["confirm_refusal", "overrule_successors", "settle_in_doubt_after_loss"]),
+    ("commit/status.rs", &["check_outcome_known"]),
+    ("ddl/groups.rs", &["make_groups_known", "note_that_all_routers_register", "write_off_votes_of"]),
+    ("ddl/migration/carry.rs", &["pass_on_held_attempts"]),
+    ("ddl/version.rs", &["note_that_untold_groups_are_listed"]),
+    ("operation/begin.rs", &["check_sent_since_loss", "make_safe"]),
+    ("operation/catch_up.rs", &["epoch"]),
+    ("operation/epoch.rs", &["epoch", "has_epoch_ended", "make_safe"]),
+    ("operation/mod.rs", &["epoch", "should_hang_up_on"]),
+    ("operation/route.rs", &["epoch"]),
+    ("read/keepalive.rs", &["time_before"]),
+    ("read/scan.rs", &["note_catalog_time"]),
+    ("replays/erasure.rs", &["may_be_transaction_before_loss"]),
+    ("replays/put_back.rs", &["may_be_transaction_before_loss", "may_have_run_unseen", "refresh_loss_watermarks"]),
+    (
+        "transaction/aborts.rs",
+        &["has_epoch_ended", "is_any_group_usurped", "note_ended", "note_refused", "take_own_anchored"],
+    ),
+    ("transaction/anchor.rs", &["distrusts_anchor"]),
+    ("transaction/commit.rs", &["before_prepare", "confirm_refusal", "overrule_successors"]),
+    ("transaction/finish.rs", &["has_epoch_ended", "witness_commit"]),
+    ("transaction/first_claim.rs", &["epoch"]),
+    ("transaction/look.rs", &["has_epoch_ended", "is_beyond_doubt", "may_precede_loss"]),
+    ("transaction/session.rs", &["epoch"]),
+    ("transaction/state.rs", &["epoch"]),
+    ("worker.rs", &["hear_of_epoch", "resume_reports"]),
+    ("write/after_loss.rs", &["add_old_numbers", "may_precede_loss"]),
+    ("write/current.rs", &["has_epoch_ended"]),
 ];
 
 fn source() -> &'static Path {
@@ -122,4 +171,24 @@ fn no_folder_calls_a_later_ones_commands() {
         }
     }
     assert!(checked > 30, "only {checked} methods were found");
+}
+
+#[test]
+fn every_call_into_recovery_is_listed() {
+    let (inside, outside): (Vec<_>, Vec<_>) = files().into_iter().partition(|it| it.0.starts_with("commit/recovery/"));
+    let mut calls = BTreeSet::new();
+    for (file, text) in &outside {
+        assert!(!text.contains("Recovery::of(") || file == "commit/mod.rs", "{file} makes a handle of its own");
+        for rest in text.split(".recovery()").skip(1) {
+            let call = rest.trim_start().strip_prefix('.').unwrap_or_else(|| panic!("{file} keeps the handle"));
+            calls.insert((file.as_str(), call.split('(').next().unwrap()));
+        }
+    }
+    let listed = CALLS_INTO_RECOVERY.iter().flat_map(|&(file, names)| names.iter().map(move |&name| (file, name)));
+    let listed = BTreeSet::from_iter(listed);
+    assert!(calls.is_subset(&listed), "not listed: {:#?}", &calls - &listed);
+    assert!(listed.is_subset(&calls), "no longer needed: {:#?}", &listed - &calls);
+    // In the other direction, an acceptance must read where the claim replicas are.
+    let callers = inside.iter().flat_map(|(file, text)| text.matches("Coordinator::of(").map(move |_| file));
+    assert_eq!(Vec::from_iter(callers), ["commit/recovery/loss_watermarks.rs"]);
 }

@@ -103,7 +103,7 @@ fn nothing_runs_again_after_the_only_group_is_lost_if_its_router_lives_or_has_st
         send(&mut cluster, 0, id(1)).unwrap();
         commit(&mut cluster, 0, id(2), 0);
         if stops {
-            cluster.run(0, async |it| it.worker.deregister().await).unwrap();
+            cluster.run(0, async |it| it.worker.recovery().deregister().await).unwrap();
             assert_eq!(send(&mut cluster, 0, id(5)), Err(Code::HostUnreachable));
             cluster.kill_router(0);
         }

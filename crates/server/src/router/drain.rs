@@ -51,7 +51,7 @@ impl Drain {
 
     /// Tells the catalog what only this router knows, so that the loss of a group need not leave outcomes unknown.
     pub(super) fn deregister(&self) {
-        let task = async |worker: Worker| worker.deregister().await.is_ok();
+        let task = async |worker: Worker| worker.recovery().deregister().await.is_ok();
         if self.workers.started().first().and_then(|worker| run_task(worker, DEREGISTER_WAIT, task)) != Some(true) {
             tracing::info!("the catalog did not answer, so this router will count as one that has died");
         }

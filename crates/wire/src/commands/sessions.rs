@@ -18,13 +18,13 @@ pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     let (worker, token) = (call.worker(), call.options.recovery_token());
     let is_repeat = !worker.has_open(id);
     let outcome = loop {
-        let epoch = worker.epoch_began();
+        let epoch = worker.recovery().epoch_began();
         let outcome = worker.commit_transaction(id, token.clone(), call.options.time_limit).await;
         if !is_repeat || outcome.is_err() {
             break outcome;
         }
         Box::pin(check_not_erased(call, id, Advice::RepeatCommit)).await?;
-        if worker.epoch_began() == epoch {
+        if worker.recovery().epoch_began() == epoch {
             break outcome;
         }
     };
@@ -129,7 +129,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let is_in_session = call.options.given_session == Some(given.session);
     let asker = Asker { owner: call.connection.owner(), is_in_session, settles };
     let here = loop {
-        let epoch = worker.epoch_began();
+        let epoch = worker.recovery().epoch_began();
         let here = if named.is_some() {
             Box::pin(worker.status_as_asked(asker, id, token.clone())).await
         } else {
@@ -139,7 +139,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
             break here;
         }
         let confirmed = Box::pin(worker.confirm_commit(&inquiry)).await?;
-        if worker.epoch_began() == epoch {
+        if worker.recovery().epoch_began() == epoch {
             break Ok(confirmed);
         }
     };

@@ -8,9 +8,7 @@
 //! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
 //! A retryable write claims its number too, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reports`.
-
-use std::time::Duration;
+//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `recovery::reports`.
 
 use waybill_catalog::Groups;
 use waybill_document::Code;
@@ -22,28 +20,26 @@ use crate::commit::abort::{Abort, SPLIT};
 use crate::commit::status::{Shown, Sought};
 use crate::error::Cause;
 
-/// Short, since a write must not wait for the catalog to elect.
-const LISTING_WAIT: Duration = Duration::from_millis(200);
 impl Coordinator {
     /// For an attempt's first statement. An error promises nothing.
     pub(crate) async fn claim_to_start(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         if !Rule::ClaimToStart.holds() {
             return Ok(ClaimResult::Granted);
         }
-        let epoch = self.epochs().current();
+        let epoch = self.recovery().epoch();
         let claim_result = self.claim(claim, locked).await?;
         if claim_result == ClaimResult::Refused {
-            self.note_refused(claim.id, epoch);
+            self.recovery().note_refused(claim.id, epoch);
         }
         Ok(claim_result)
     }
 
     /// For an attempt that will never run a statement. An error promises nothing.
     pub(crate) async fn claim_as_rival(&self, id: TransactionId, rival: Attempt) -> Result<ClaimResult, Cause> {
-        let epoch = self.epochs().current();
+        let epoch = self.recovery().epoch();
         let claim_result = self.claim(Claim::to_start(id, rival), Groups::new).await?;
         if claim_result <= ClaimResult::Refused {
-            self.note_refused(id, epoch);
+            self.recovery().note_refused(id, epoch);
         }
         Ok(claim_result)
     }
@@ -59,18 +55,7 @@ impl Coordinator {
                 claim_result = if has_committed { ClaimResult::Committing } else { ClaimResult::Refused };
             }
         }
-        if claim_result <= ClaimResult::Refused {
-            self.note_begun(id);
-        }
-        // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
-        let is_old = claim_result < ClaimResult::Passed
-            && Rule::RefuseOldClaims.holds()
-            && self.may_be_transaction_before_loss(id).await?;
-        Ok(match claim_result {
-            _ if is_old => ClaimResult::Committing,
-            ClaimResult::Granted => self.claim_result_before_loss(id).await?,
-            claim_result => claim_result,
-        })
+        self.recovery().check_claim(id, claim_result).await
     }
 
     /// Whether the ID has committed in any. A claim replica that has passed the number has forgotten its anchor, which may be any group.
@@ -93,19 +78,7 @@ impl Coordinator {
     /// Comes before a retryable write is sent. It fails if the number is spent.
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
         let reason = match self.claim_briefly(Claim::for_write(id)).await {
-            (ClaimResult::Granted, has_majority) => {
-                if has_majority {
-                    self.note_used(id)
-                } else {
-                    // If a loss has been accepted already, this write must not be reported as one from before it.
-                    if self.is_any_group_usurped() {
-                        let listed = std::pin::pin!(Box::pin(self.load_groups()));
-                        self.until(self.now().instant + LISTING_WAIT, listed).await;
-                    }
-                    self.note_unclaimed(id)
-                }
-                return self.check_registered().await;
-            }
+            (ClaimResult::Granted, has_majority) => return self.recovery().witness_write(id, has_majority).await,
             (ClaimResult::Passed, _) => "this session has started a later one",
             _ => "a transaction has used it",
         };

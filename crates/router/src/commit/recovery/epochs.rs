@@ -16,13 +16,13 @@ use std::time::Duration;
 use waybill_catalog::GroupEntry;
 use waybill_protocol::{EPOCH_LEAD, GroupId, Rule, Timestamp, request};
 
-use super::Coordinator;
+use super::Recovery;
 use crate::error::Cause;
 use crate::routing::CatalogAccess;
 
 /// What a router's threads have heard.
 #[derive(Default)]
-pub(crate) struct Epochs {
+pub(super) struct Epochs {
     latest_began: AtomicU64,
     /// The catalog's clock will never again be beneath this.
     catalog_time: AtomicU64,
@@ -35,40 +35,9 @@ pub(crate) struct Epoch {
     catalog_time: Timestamp,
 }
 
-impl Epochs {
-    /// Comes before the reply that names it is used.
-    pub(crate) fn hear(&self, began: Timestamp) {
-        // Reading first leaves the cache line shared when there is nothing to learn.
-        if began.0 > self.latest_began.load(SeqCst) {
-            self.latest_began.fetch_max(began.0, SeqCst);
-            self.note_catalog_time(began);
-        }
-    }
-
-    pub(crate) fn note_catalog_time(&self, read_at: Timestamp) {
-        self.catalog_time.fetch_max(read_at.0, SeqCst);
-    }
-
-    pub(crate) fn current(&self) -> Epoch {
-        // In this order, or it could pair an epoch with a time that a later one had raised.
-        let catalog_time = Timestamp(self.catalog_time.load(SeqCst));
-        Epoch { began: Timestamp(self.latest_began.load(SeqCst)), catalog_time }
-    }
-
-    /// The cluster time `span` before `now`. The leap at the start of the latest epoch took no time, so it does not count.
-    pub(crate) fn time_before(&self, now: Timestamp, span: Duration) -> Timestamp {
-        let then = now.before(span);
-        if then < self.current().began { then.before(EPOCH_LEAD) } else { then }
-    }
-
-    pub(crate) fn has_ended(&self, epoch: Epoch) -> bool {
-        self.latest_began.load(SeqCst) > epoch.began.0
-    }
-}
-
 impl Epoch {
     /// As the catalog's documents have it.
-    pub(in crate::commit) fn stored(self) -> bson::Timestamp {
+    pub(super) fn stored(self) -> bson::Timestamp {
         bson::Timestamp { time: self.began.seconds(), increment: self.began.increment() }
     }
 
@@ -77,12 +46,41 @@ impl Epoch {
     }
 }
 
-impl Coordinator {
+impl Recovery {
+    /// Comes before the reply that names it is used.
+    pub(crate) fn hear_of_epoch(&self, began: Timestamp) {
+        // Reading first leaves the cache line shared when there is nothing to learn.
+        if began.0 > self.process().epochs.latest_began.load(SeqCst) {
+            self.process().epochs.latest_began.fetch_max(began.0, SeqCst);
+            self.note_catalog_time(began);
+        }
+    }
+
+    pub(crate) fn note_catalog_time(&self, read_at: Timestamp) {
+        self.process().epochs.catalog_time.fetch_max(read_at.0, SeqCst);
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        // In this order, or it could pair an epoch with a time that a later one had raised.
+        let catalog_time = Timestamp(self.process().epochs.catalog_time.load(SeqCst));
+        Epoch { began: Timestamp(self.process().epochs.latest_began.load(SeqCst)), catalog_time }
+    }
+
+    /// The cluster time `span` before `now`. The leap at the start of the latest epoch took no time, so it does not count.
+    pub(crate) fn time_before(&self, now: Timestamp, span: Duration) -> Timestamp {
+        let then = now.before(span);
+        if then < self.epoch().began { then.before(EPOCH_LEAD) } else { then }
+    }
+
+    pub(crate) fn has_epoch_ended(&self, epoch: Epoch) -> bool {
+        self.process().epochs.latest_began.load(SeqCst) > epoch.began.0
+    }
+
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
-    pub(in crate::commit) async fn begin_epoch(&self, listed: &[GroupEntry], left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn begin_epoch(&self, listed: &[GroupEntry], left: &[GroupId]) -> Result<(), Cause> {
         self.call_each(left, |_| request::FreshnessProbe).all().await?;
         self.call(GroupId::CATALOG, request::ChooseEpoch { floor: self.floor() }, None).await?;
-        let began = self.process().epochs.current().began;
+        let began = self.epoch().began;
         // One that is listed later still is heard of only from the catalog, in a reply that names the epoch.
         let added = self.load_groups().await?.into_iter().map(|it| it.id);
         let added = added.filter(|&group| listed.iter().all(|it| it.id != group));
@@ -92,15 +90,14 @@ impl Coordinator {
 
     /// It rises as this router hears of each loss. An answer that it gave from memory before then must be sought again.
     pub fn epoch_began(&self) -> Timestamp {
-        self.epochs().current().began
+        self.epoch().began
     }
 
     /// Every router reads the catalog each second, so this waits only after a leap of some clock, or a long outage.
     pub(crate) async fn make_safe(&self, time: Timestamp) -> Result<(), Cause> {
-        let epochs = &self.process().epochs;
-        if !epochs.current().is_safe(time) && Rule::BoundNamedTimes.holds() {
+        if !self.epoch().is_safe(time) && Rule::BoundNamedTimes.holds() {
             Box::pin(self.raise_catalog_clock(time)).await?;
-            epochs.note_catalog_time(time);
+            self.note_catalog_time(time);
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Term, request};
 
-use super::Coordinator;
+use super::Recovery;
 use crate::error::Cause;
 use crate::runtime::try_join_all;
 
@@ -25,9 +25,9 @@ const LISTS_UNTOLD: &str = "listsUntoldGroups";
 
 /// A term of the catalog, in whose era no group is missing.
 #[derive(Default)]
-pub(crate) struct CompleteIn(AtomicU64);
+pub(super) struct CompleteIn(AtomicU64);
 
-impl Coordinator {
+impl Recovery {
     /// For a group that is joining. Only the `elder` must answer.
     pub(crate) async fn make_groups_known(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
         let others = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data).map(|it| it.id);
@@ -48,7 +48,7 @@ impl Coordinator {
     }
 
     /// Why any ID may have committed in a group that this router has not listed. It stores nothing.
-    pub(in crate::commit) async fn find_forgotten_group(&self) -> Result<Option<Cause>, Cause> {
+    pub(super) async fn find_forgotten_group(&self) -> Result<Option<Cause>, Cause> {
         let (term, complete_in) = (self.term(GroupId::CATALOG), &self.process().complete_in.0);
         if !term.was_vouched_since(Term(complete_in.load(SeqCst))) {
             return Ok(None);

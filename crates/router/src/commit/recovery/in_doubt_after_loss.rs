@@ -18,15 +18,13 @@ use waybill_protocol::{
     Ask, Decision, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Rule, Timestamp, Vote, request,
 };
 
-use super::Coordinator;
-use crate::commit::abort::Abort;
-use crate::commit::settle::Tally;
+use super::Recovery;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::Calls;
 
 const PARTICIPANT_LISTS_IN_FLIGHT_MAX: usize = 32;
 
-impl Coordinator {
+impl Recovery {
     /// Comes before a successor is listed, which would refuse every transaction that its predecessor had voted for.
     /// It needs every other group, but for those that have been formed again too.
     pub(crate) async fn write_off_votes_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
@@ -36,7 +34,7 @@ impl Coordinator {
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
-        let ending = self.epochs().current();
+        let ending = self.epoch();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&listed, &left).await?;
         let anchored = self.record_loss_watermarks(&left).await?;
@@ -76,7 +74,7 @@ impl Coordinator {
         self.settle_without(&participant_list, lost).await
     }
 
-    async fn settle_without(
+    pub(super) async fn settle_without(
         &self,
         participant_list: &ParticipantList,
         mut lost: BTreeSet<GroupId>,
@@ -105,48 +103,6 @@ impl Coordinator {
                 return Ok(decision.unwrap_or(Decision::Abort));
             }
         }
-    }
-
-    /// Comes before anyone is told to abort. A group that had been formed again too is not told of a loss, and may come back on
-    /// its own disks with a commit that it has pre-committed. It would take a successor's refusal for the lost vote.
-    pub(crate) async fn overrule_successors(
-        &self,
-        participant_list: &ParticipantList,
-        tally: Tally,
-        prepared_after: u64,
-    ) -> Result<Tally, Cause> {
-        let ParticipantList { id, attempt, ref groups, is_one_round } = *participant_list;
-        let is_new = |group: &GroupId| self.group_incarnations().has_successor_since(*group, prepared_after);
-        let is_doubted = matches!(&tally.refusal, Some(Abort::Refused { by, .. }) if is_new(by));
-        if groups.len() == 1 || !is_doubted || !Rule::DoubtSuccessor.holds() {
-            return Ok(tally);
-        }
-        // One that really was asked, and refused, may count as lost too, since then nobody has pre-committed it.
-        let (successors, mut lost): (Groups, _) = (groups.iter().copied().filter(is_new).collect(), BTreeSet::new());
-        let mut polls = self.call_each(&successors, |_| request::Poll { id, attempt: Some(attempt) });
-        while let Some((group, answer)) = polls.next().await {
-            lost.extend(matches!(answer?, Vote::Refused { .. } | Vote::Written).then_some(group));
-        }
-        if is_one_round {
-            let listed = self.load_groups().await?;
-            let left: Groups = listed.iter().map(|it| it.id).filter(|&group| !self.is_usurped(group)).collect();
-            for &group in &lost {
-                // One from before the upgrade really was asked, and to count it as lost would commit what it refused.
-                let Some(voter) = self.lost_since_upgrade(group).await? else { return Ok(tally) };
-                self.abort_dropped_by((group, voter), &left).await?;
-            }
-        }
-        Ok(match self.settle_without(participant_list, lost).await? {
-            decision @ Decision::Commit(_) => Tally { decision, refusal: None, is_prepared: true },
-            Decision::Abort | Decision::Superseded => tally,
-        })
-    }
-
-    /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
-    pub(in crate::commit) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
-        let is_new = |group: GroupId| self.group_incarnations().has_successor_since(group, since);
-        Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
-            || groups.iter().any(|&group| self.is_usurped(group)))
     }
 }
 

@@ -8,11 +8,11 @@
 
 use waybill_protocol::{Timestamp, TransactionId};
 
-use super::Coordinator;
+use super::Recovery;
 use crate::commit::aborted;
 use crate::error::Cause;
 
-impl Coordinator {
+impl Recovery {
     /// Call it once the ID has been won, since only then may its client be told that it has aborted.
     /// A `client_time` of zero is that of a client which has never been answered, and says nothing.
     pub(crate) fn check_sent_since_loss(&self, id: TransactionId, client_time: Timestamp) -> Result<(), Cause> {

@@ -34,10 +34,12 @@ use waybill_protocol::{
 use super::anchored_at_loss::Anchored;
 use super::epochs::Epoch;
 use super::reserved_at_loss::ReservedAtLoss;
-use super::{Chore, Coordinator};
+use super::{Chore, Recovery};
+use crate::commit::Coordinator;
 use crate::commit::claims::MAJORITY;
+use crate::commit::fences::Fences;
 use crate::error::{Cause, unexpected_reply};
-use crate::routing::{LossRecords, Routing};
+use crate::routing::{LossMark, LossRecords, Routing};
 use crate::runtime::{lock, try_join_all};
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
@@ -50,7 +52,7 @@ const LATE_REPORTS: &str = "lateReports";
 
 /// A router's copy, which is read as it hears of each loss.
 #[derive(Default)]
-pub(crate) struct LossWatermarks {
+pub(super) struct LossWatermarks {
     /// See `should_hang_up_on`. Each has a reservation in the copy, which bounds them.
     hung_up_on: Mutex<BTreeSet<SessionId>>,
     copy: Mutex<Highest>,
@@ -64,8 +66,8 @@ type Successors = Vec<(GroupId, GroupIncarnation)>;
 
 #[derive(Default)]
 struct Highest {
-    /// As in `GroupIncarnations`, before it was read.
-    successors_listed_by: u64,
+    /// From before it was read.
+    mark: LossMark,
     /// The catalog's count of them, before it was read.
     late_reports: u64,
     by_session: BTreeMap<SessionId, u64>,
@@ -102,11 +104,11 @@ impl Highest {
     }
 }
 
-impl Coordinator {
+impl Recovery {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(in crate::commit) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<Anchored, Cause> {
+    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<Anchored, Cause> {
         let mut anchored = Anchored::new();
-        let claim_placement = self.load_claim_placement().await?;
+        let claim_placement = Coordinator::of(self).load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
         };
@@ -137,7 +139,7 @@ impl Coordinator {
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
-    pub(in crate::commit) async fn record_numbers_reached(&self, left: &[GroupId], ending: Epoch) -> Result<(), Cause> {
+    pub(super) async fn record_numbers_reached(&self, left: &[GroupId], ending: Epoch) -> Result<(), Cause> {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
@@ -161,7 +163,7 @@ impl Coordinator {
         self.walk_catalog(SystemCollection::LossWatermarks, waiting, make_old).await
     }
 
-    pub(in crate::commit) async fn store_unclaimed_numbers(
+    pub(super) async fn store_unclaimed_numbers(
         &self,
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,
@@ -171,7 +173,7 @@ impl Coordinator {
     }
 
     /// They count only in a later epoch, and a blind bucket.
-    pub(in crate::commit) async fn store_used_numbers(
+    pub(super) async fn store_used_numbers(
         &self,
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,
@@ -180,40 +182,34 @@ impl Coordinator {
         self.insert_numbered(SystemCollection::LossWatermarks, report).await.map(drop)
     }
 
-    pub(in crate::commit) async fn store_refused_numbers(
+    pub(super) async fn store_refused_numbers(
         &self,
         numbers: &[(SessionId, u64)],
         epoch: bson::Timestamp,
     ) -> Result<(), Cause> {
         for some in numbers.chunks(REFUSALS_IN_FLIGHT_MAX) {
             let ids = some.iter().map(|&(session, number)| TransactionId { session, number });
-            try_join_all(ids.map(|id| self.raise_refused_number(id))).await?;
+            try_join_all(ids.map(|id| Fences(self).raise_refused_number(id))).await?;
         }
         // The catalog's reply has named any later epoch.
-        if epoch < self.epochs().current().stored() {
+        if epoch < self.epoch().stored() {
             self.count_late_report().await?;
         }
         Ok(())
     }
 
-    pub(in crate::commit) async fn count_late_report(&self) -> Result<(), Cause> {
+    pub(super) async fn count_late_report(&self) -> Result<(), Cause> {
         self.increment_counter(LATE_REPORTS).await
     }
 
     /// A report only narrows what a loss has found open. Its reservation may be from after the latest loss.
-    pub(in crate::commit) async fn store_ended_reservations(
-        &self,
-        ended: &[(SessionId, Reservation)],
-    ) -> Result<(), Cause> {
+    pub(super) async fn store_ended_reservations(&self, ended: &[(SessionId, Reservation)]) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&ended) };
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "ended": page }).await?;
         self.count_late_report().await
     }
 
-    pub(in crate::commit) async fn store_reservations(
-        &self,
-        reserved: &[(SessionId, Reservation)],
-    ) -> Result<(), Cause> {
+    pub(super) async fn store_reservations(&self, reserved: &[(SessionId, Reservation)]) -> Result<(), Cause> {
         for page in reserved.chunks(RESERVATIONS_PER_PAGE) {
             let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) };
             self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "reserved": page }).await?;
@@ -222,7 +218,7 @@ impl Coordinator {
     }
 
     /// Whether a router that was paused or cut off has reported it since a loss that should have made it old.
-    pub(in crate::commit) async fn was_reported_late(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn was_reported_late(&self, id: TransactionId) -> Result<bool, Cause> {
         let mut is_reported = false;
         if self.group_incarnations().has_successors() {
             let look = async |document: Document| {
@@ -237,7 +233,7 @@ impl Coordinator {
     }
 
     fn only_late(&self) -> RawDocumentBuf {
-        rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": self.epochs().current().stored() } }
+        rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": self.epoch().stored() } }
     }
 
     fn only_old(&self, has_successors: bool) -> RawDocumentBuf {
@@ -248,7 +244,7 @@ impl Coordinator {
         }
     }
 
-    pub(in crate::commit) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+    pub(super) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         self.store_loss_watermarks(Page { numbers, ..Page::default() }).await
     }
 
@@ -303,14 +299,14 @@ impl Coordinator {
     }
 
     /// As `may_precede_loss`, but a number that a transaction has claimed was no write's, though a reservation covers it.
-    pub(in crate::commit) async fn may_have_run_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn may_have_run_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.may_be_transaction_before_loss(id).await?
             || self.may_precede_loss(id).await?
                 && !self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
     }
 
     /// Whether it is its session's latest transaction, or was under way as one when a group was lost.
-    pub(in crate::commit) async fn is_claimed_by_transaction(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn is_claimed_by_transaction(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.consult_loss_watermarks(|old| old.claimed.get(&id.session) == Some(&id.number)).await?
             || self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
     }
@@ -337,13 +333,18 @@ impl Coordinator {
         }
     }
 
+    /// Whether any of the session's IDs may have run in a lost group, unknown to all that is left.
+    pub(crate) fn may_have_run_unseen(&self, session: SessionId) -> bool {
+        self.may_be_blind(session) && self.may_lack_witness()
+    }
+
     /// Also true while this router has still to find out.
-    pub(crate) fn may_lack_witness(&self) -> bool {
+    pub(super) fn may_lack_witness(&self) -> bool {
         self.may_find(|old| old.lacks_witness)
     }
 
     /// Just after a loss, it gives the other routers time to report.
-    pub(in crate::commit) async fn lacks_witness(&self) -> Result<bool, Cause> {
+    pub(super) async fn lacks_witness(&self) -> Result<bool, Cause> {
         loop {
             match self.consult_loss_watermarks(|old| old.lacks_witness.then_some(old.reports_due)).await? {
                 Some(due) if self.now().instant < due && self.has_seen_an_epoch_begin() => {
@@ -366,7 +367,7 @@ impl Coordinator {
     }
 
     /// What claim replicas that are gone may have said of it. If they refused it, its client was told that it will never commit.
-    pub(in crate::commit) async fn claim_result_before_loss(&self, id: TransactionId) -> Result<ClaimResult, Cause> {
+    pub(super) async fn claim_result_before_loss(&self, id: TransactionId) -> Result<ClaimResult, Cause> {
         let highest = |old: &Highest| old.claimed.get(&id.session).max(old.refused.get(&id.session)).copied();
         Ok(match self.consult_loss_watermarks(highest).await?.cmp(&Some(id.number)) {
             Ordering::Less => ClaimResult::Granted,
@@ -380,25 +381,25 @@ impl Coordinator {
     }
 
     /// Also true while this router has still to find out.
-    pub(crate) fn may_be_blind(&self, session: SessionId) -> bool {
+    pub(super) fn may_be_blind(&self, session: SessionId) -> bool {
         self.may_find(|old| old.is_blind(session))
     }
 
     fn may_find(&self, look_up: impl FnOnce(&Highest) -> bool) -> bool {
-        let listed_by = self.group_incarnations().successors_listed_by();
-        listed_by > 0 && {
+        let mark = self.group_incarnations().mark();
+        mark.has_losses() && {
             let copy = lock(&self.process().loss_watermarks.copy);
-            copy.successors_listed_by < listed_by || look_up(&copy)
+            copy.mark < mark || look_up(&copy)
         }
     }
 
-    pub(in crate::commit) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
+    pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
         self.consult_loss_watermarks(|old| old.is_blind(session)).await
     }
 
     /// Whether its bucket is blind, and nothing shows that it is new. A claim since the loss does so only if every router
     /// has reported. Until then nothing does: a whole old transaction that is sent again looks like a new session's first.
-    pub(in crate::commit) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
@@ -423,7 +424,7 @@ impl Coordinator {
     }
 
     /// Whether a claim replica has heard it, or an earlier number's commit, first claimed since the latest loss.
-    pub(in crate::commit) async fn is_claimed_since_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn is_claimed_since_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         let highest = |old: &Highest| old.by_session.get(&id.session).max(old.claimed.get(&id.session)).copied();
         let highest_then = self.consult_loss_watermarks(highest).await?;
         self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await
@@ -444,7 +445,7 @@ impl Coordinator {
     }
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
-    pub(in crate::commit) fn read_loss_watermarks_ahead(&self) {
+    pub(super) fn read_loss_watermarks_ahead(&self) {
         if self.group_incarnations().has_successors() {
             self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.refresh_loss_watermarks().await);
         }
@@ -456,7 +457,7 @@ impl Coordinator {
         while group_incarnations.has_successors()
             && self.consult_loss_watermarks(|old| old.late_reports).await? != self.read_counter(LATE_REPORTS).await?
         {
-            self.read_loss_watermarks(group_incarnations.successors_listed_by()).await?;
+            self.read_loss_watermarks(group_incarnations.mark()).await?;
         }
         Ok(())
     }
@@ -464,26 +465,26 @@ impl Coordinator {
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
     async fn consult_loss_watermarks<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
         loop {
-            let listed_by = self.group_incarnations().successors_listed_by();
-            if listed_by == 0 {
+            let mark = self.group_incarnations().mark();
+            if !mark.has_losses() {
                 return Ok(T::default());
             } else if let copy = lock(&self.process().loss_watermarks.copy)
-                && copy.successors_listed_by >= listed_by
+                && copy.mark >= mark
             {
                 return Ok(look_up(&copy));
             }
-            Box::pin(self.read_loss_watermarks(listed_by)).await?;
+            Box::pin(self.read_loss_watermarks(mark)).await?;
         }
     }
 
-    async fn read_loss_watermarks(&self, successors_listed_by: u64) -> Result<(), Cause> {
+    async fn read_loss_watermarks(&self, mark: LossMark) -> Result<(), Cause> {
         let known = &self.process().loss_watermarks;
         let Some(_alone) = known.reading.try_lock() else {
             self.sleep(READ_PAUSE).await;
             return Ok(());
         };
         let listed = self.group_incarnations().successors();
-        let is_new_loss = lock(&known.copy).successors_listed_by < successors_listed_by;
+        let is_new_loss = lock(&known.copy).mark < mark;
         let coming = lock(&known.coming).take_if(|(read_for, _)| *read_for == listed);
         let old = match coming.filter(|_| is_new_loss) {
             Some((_, old)) => old,
@@ -491,7 +492,7 @@ impl Coordinator {
         };
         let mut copy = lock(&known.copy);
         let reports_due = if is_new_loss { self.now().instant + REPORT_WAIT } else { copy.reports_due };
-        *copy = Highest { successors_listed_by, reports_due, ..old };
+        *copy = Highest { mark, reports_due, ..old };
         Ok(())
     }
 
@@ -524,11 +525,11 @@ impl Coordinator {
                 raise(&mut old.by_session, page.numbers);
                 Ok(())
             };
-            let earlier = rawdoc! { "used": { "$exists": true }, "epoch": { "$lt": self.epochs().current().stored() } };
+            let earlier = rawdoc! { "used": { "$exists": true }, "epoch": { "$lt": self.epoch().stored() } };
             self.walk_catalog(SystemCollection::LossWatermarks, earlier, note).await?;
         }
         old.reserved.narrow(ended);
-        old.refused = self.read_refused_numbers().await?;
+        old.refused = Fences(self).refused_numbers().await?;
         old.own_anchored = old.reserved.anchored_by(self.router_id());
         Ok(old)
     }
@@ -536,7 +537,7 @@ impl Coordinator {
 
 impl LossRecords for Routing {
     async fn are_ready_for(&self, successors: Successors) -> Result<bool, Cause> {
-        let worker = Coordinator::of(self);
+        let worker = Recovery::of(self);
         let known = &worker.process().loss_watermarks;
         if lock(&known.coming).as_ref().is_some_and(|(read_for, _)| *read_for == successors) {
             return Ok(true);

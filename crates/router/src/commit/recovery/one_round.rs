@@ -5,10 +5,10 @@ use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{Decision, GroupId, GroupIncarnation, HeldAttempts, Rule, Timestamp, request};
 
-use super::Coordinator;
+use super::Recovery;
 use crate::error::Cause;
 
-impl Coordinator {
+impl Recovery {
     /// Comes before a range moves.
     pub(crate) async fn pass_on_held_attempts(&self, donor: GroupId, recipient: GroupId) -> Result<(), Cause> {
         let mut records = self.call(donor, request::FetchOneRound, None).await?;
@@ -22,10 +22,7 @@ impl Coordinator {
     }
 
     /// The incarnation that voted under format 29, if its loss has been accepted since.
-    pub(in crate::commit) async fn lost_since_upgrade(
-        &self,
-        group: GroupId,
-    ) -> Result<Option<GroupIncarnation>, Cause> {
+    pub(super) async fn lost_since_upgrade(&self, group: GroupId) -> Result<Option<GroupIncarnation>, Cause> {
         let filter = rawdoc! { "_id": i64::from(group.0), "predecessors": { "$exists": true } };
         let Some(entry) = self.read_catalog_page(SystemCollection::Groups, filter, 1).await?.pop() else {
             return Ok(None);
@@ -34,7 +31,7 @@ impl Coordinator {
     }
 
     /// Comes before the groups that are `left` are made to presume that such attempts have committed.
-    pub(in crate::commit) async fn abort_dropped_by(
+    pub(super) async fn abort_dropped_by(
         &self,
         lost: (GroupId, GroupIncarnation),
         left: &[GroupId],

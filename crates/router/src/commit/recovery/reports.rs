@@ -12,7 +12,7 @@ use std::time::Duration;
 use waybill_protocol::{Reservation, Rule, SessionId, TransactionId};
 
 use super::epochs::Epoch;
-use super::{Chore, Coordinator};
+use super::{Chore, Recovery};
 use crate::error::Cause;
 use crate::runtime::lock;
 
@@ -23,7 +23,7 @@ pub(in crate::commit) const SESSIONS_PER_REPORT: usize = 10_000;
 const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(crate) struct Reports {
+pub(super) struct Reports {
     /// Each session's highest number, and the epoch of its first, until the catalog has it.
     unreported: Mutex<BTreeMap<(Fact, SessionId), (u64, Epoch)>>,
     has_overflowed: AtomicBool,
@@ -52,7 +52,7 @@ impl Reports {
         }
     }
 
-    pub(in crate::commit) fn is_complete(&self) -> bool {
+    pub(super) fn is_complete(&self) -> bool {
         !self.has_overflowed.load(SeqCst)
     }
 
@@ -60,7 +60,7 @@ impl Reports {
         lock(&self.unreported).is_empty() && lock(&self.ended).is_empty()
     }
 
-    pub(in crate::commit) fn ended_reservations(&self) -> Vec<(SessionId, Reservation)> {
+    pub(super) fn ended_reservations(&self) -> Vec<(SessionId, Reservation)> {
         lock(&self.ended).clone()
     }
 
@@ -82,10 +82,10 @@ impl Reports {
     }
 }
 
-impl Coordinator {
+impl Recovery {
     /// Call it before the write is sent.
-    pub(in crate::commit) fn note_unclaimed(&self, id: TransactionId) {
-        self.process().reports.note(Fact::Unclaimed, id, self.epochs().current());
+    pub(super) fn note_unclaimed(&self, id: TransactionId) {
+        self.process().reports.note(Fact::Unclaimed, id, self.epoch());
         self.send_reports_if_any();
     }
 
@@ -102,7 +102,7 @@ impl Coordinator {
         self.send_reports_if_any();
     }
 
-    pub(crate) fn send_reports_if_any(&self) {
+    pub(super) fn send_reports_if_any(&self) {
         if !self.process().reports.is_empty() {
             self.start_chore(Chore::SendReports, async |worker| {
                 let reports = &worker.process().reports;
@@ -116,7 +116,7 @@ impl Coordinator {
         }
     }
 
-    pub(in crate::commit) async fn send_reports(&self) -> Result<(), Cause> {
+    pub(super) async fn send_reports(&self) -> Result<(), Cause> {
         let reports = &self.process().reports;
         for ended in reports.ended_reservations().chunks(SESSIONS_PER_REPORT) {
             self.store_ended_reservations(ended).await?;

@@ -20,7 +20,7 @@ use waybill_document::Code;
 use waybill_protocol::{Instant, Rule, SessionId, TransactionId};
 
 use super::epochs::Epoch;
-use super::{Chore, Coordinator};
+use super::{Chore, Recovery};
 use crate::error::{Cause, Result};
 use crate::runtime::{Sharded, lock};
 
@@ -34,7 +34,7 @@ const SESSIONS_PER_SHARD_MAX: usize = 16_000;
 const REPORTING_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(super) struct Witness {
     registered_in: OnceLock<Epoch>,
     /// It has reported all from before this.
     reported_until: Mutex<Option<Epoch>>,
@@ -45,7 +45,7 @@ pub(crate) struct Witness {
     reporting: futures::lock::Mutex<()>,
 }
 
-impl Coordinator {
+impl Recovery {
     /// For a catalog that lists no group yet. One that has been vouched for may only have forgotten them, and format 30's routers too.
     pub(crate) async fn note_that_all_routers_register(&self) -> Result<(), Cause> {
         if self.may_catalog_have_forgotten() { Ok(()) } else { self.increment_counter(ALL_REGISTER).await }
@@ -57,8 +57,8 @@ impl Coordinator {
     }
 
     /// Call it once the claim replicas have let the number commit, and then `check_registered`.
-    pub(in crate::commit) fn note_used(&self, id: TransactionId) {
-        let key = (id.session, self.epochs().current().stored());
+    pub(super) fn note_used(&self, id: TransactionId) {
+        let key = (id.session, self.epoch().stored());
         let mut shard = self.process().witness.used.shard(&key);
         let known = shard.entry(key).or_default();
         *known = (id.number.max(known.0), self.now().instant);
@@ -72,7 +72,7 @@ impl Coordinator {
     }
 
     /// Comes after a number is noted, and before it is sent. It waits only in a router's first moments.
-    pub(in crate::commit) async fn check_registered(&self) -> Result<(), Cause> {
+    pub(super) async fn check_registered(&self) -> Result<(), Cause> {
         let witness = &self.process().witness;
         if witness.registered_in.get().is_none() {
             Box::pin(self.register()).await?;
@@ -86,7 +86,7 @@ impl Coordinator {
     async fn register(&self) -> Result<(), Cause> {
         // The catalog's reply names its epoch.
         self.load_key().await?;
-        let epoch = self.epochs().current();
+        let epoch = self.epoch();
         self.store_own_epoch(epoch).await?;
         lock(&self.process().witness.reported_until).get_or_insert(epoch);
         self.process().witness.registered_in.get_or_init(|| epoch);
@@ -103,25 +103,25 @@ impl Coordinator {
     }
 
     /// Whether this router was serving before the latest epoch, so that others may be about to report too.
-    pub(in crate::commit) fn has_seen_an_epoch_begin(&self) -> bool {
-        self.process().witness.registered_in.get().is_some_and(|&epoch| self.epochs().has_ended(epoch))
+    pub(super) fn has_seen_an_epoch_begin(&self) -> bool {
+        self.process().witness.registered_in.get().is_some_and(|&epoch| self.has_epoch_ended(epoch))
     }
 
     /// Whether some router may know of a commit from before the present epoch that it has not reported.
-    pub(in crate::commit) async fn find_silent_witness(&self) -> Result<bool, Cause> {
-        let behind = rawdoc! { "witness": { "$lt": self.epochs().current().stored() } };
+    pub(super) async fn find_silent_witness(&self) -> Result<bool, Cause> {
+        let behind = rawdoc! { "witness": { "$lt": self.epoch().stored() } };
         Ok(Rule::HearEveryRouter.holds()
             && (!self.began_after_format_30().await?
                 || !self.read_catalog_page(LossWatermarks, behind, 1).await?.is_empty()))
     }
 
     /// Once a second.
-    pub(in crate::commit) fn bear_witness(&self) {
+    pub(super) fn bear_witness(&self) {
         self.start_chore(Chore::BearWitness, async |worker| {
             let witness = &worker.process().witness;
             let Some(_alone) = witness.reporting.try_lock() else { return Ok(()) };
             worker.check_registered().await?;
-            let epoch = worker.epochs().current();
+            let epoch = worker.epoch();
             if !lock(&witness.reported_until).is_some_and(|it| it.stored() < epoch.stored()) {
                 let now = worker.now().instant;
                 let is_due = |sessions, used| sessions > SESSIONS_PER_SHARD_MAX || used + IDLE_AFTER <= now;
