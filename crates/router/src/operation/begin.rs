@@ -88,7 +88,7 @@ impl Operation {
         let Some(first_claim) = self.first_claim.take() else { return Ok(()) };
         let won = first_claim.won(self.transaction().map(|it| self.worker.note_groups_of(it)).unwrap_or_default());
         let won = self.limit.clone().apply(std::pin::pin!(won.map(Ok))).await.unwrap_or_else(|late| Err(late.into()));
-        let epoch = won.inspect_err(|error| self.abort(&error.cause))?;
+        won.inspect_err(|error| self.abort(&error.cause))?;
         if self.transaction().is_some_and(|transaction| !self.worker.is_still_running(transaction)) {
             let message = "the transaction was aborted during its first statement";
             return Err(self.fail(Cause::new(Code::NoSuchTransaction, message)));
@@ -96,7 +96,6 @@ impl Operation {
         if let Some(id) = self.transaction_id() {
             self.worker.recovery().check_sent_since_loss(id, self.client_time).map_err(|cause| self.fail(cause))?;
         }
-        self.transaction_mut().into_iter().for_each(|transaction| transaction.claimed_in = epoch);
         Ok(())
     }
 }

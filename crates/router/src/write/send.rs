@@ -161,7 +161,7 @@ impl Operation {
         let lent = (id.is_none() && self.transaction().is_none()).then(|| self.worker.lend_id());
         let id = id.or(lent.as_ref().map(|lent| lent.id));
         if let Some((transaction, (group, _))) = self.transaction().zip(round.runs.first()) {
-            self.worker.anchor_in(transaction, *group);
+            transaction.claim.note_write(&self.worker, *group);
         }
         if self.must_cover_earlier_writes() {
             let groups: Groups = round.runs.iter().map(|(group, _)| *group).collect();

@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use waybill_catalog::{ClaimPlacement, Groups};
 use waybill_document::Code;
-use waybill_protocol::{
-    Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Stall,
-};
+use waybill_protocol::{Claim, ClaimResult, GroupId, RouterMessage, Stall};
 
 use super::Coordinator;
+use super::quorum::{ClaimQuorum, ClaimResults};
 use crate::error::Cause;
 use crate::runtime::{Backoff, Calls, cut_off};
 
-pub(in crate::commit) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a claim replica's claim result are asked again.
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(100));
 /// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
@@ -25,11 +23,10 @@ const SEARCH_AFTER: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the claim replicas. Dropping it drops its requests, so a silent group builds up no backlog.
-pub(in crate::commit) struct Canvass<'w> {
+pub(super) struct Canvass<'w> {
     worker: &'w Coordinator,
     claim: Claim,
-    bucket: Bucket,
-    claim_results: [Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET],
+    quorum: ClaimQuorum,
     calls: Calls<'w, Claim>,
     awaited: Groups,
     /// They are short of disk or memory.
@@ -37,22 +34,14 @@ pub(in crate::commit) struct Canvass<'w> {
 }
 
 impl<'w> Canvass<'w> {
-    pub(in crate::commit) fn new(worker: &'w Coordinator, claim: Claim) -> Self {
-        let (bucket, claim_results) = (ClaimReplica::bucket_of(claim.id.session), [None; CLAIM_REPLICAS_PER_BUCKET]);
-        Self {
-            worker,
-            claim,
-            bucket,
-            claim_results,
-            calls: Calls::default(),
-            awaited: Groups::new(),
-            declined: Groups::new(),
-        }
+    pub(super) fn new(worker: &'w Coordinator, claim: Claim) -> Self {
+        let (calls, awaited, declined) = Default::default();
+        Self { worker, claim, quorum: ClaimQuorum::new(claim.id.session), calls, awaited, declined }
     }
 
     /// Returns the gravest claim result, once a majority has ruled. While it waits for an election, the attempt's locks
     /// in `locked` go to whoever wants them.
-    pub(in crate::commit) async fn run(&mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
+    pub(super) async fn run(&mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
             for &group in locked().iter().filter(|&&group| !worker.is_silent(group)) {
@@ -68,7 +57,6 @@ impl<'w> Canvass<'w> {
             }
             let ruled = worker.until(now + backoff.pause(), pin!(self.listen(&claim_placement))).await.flatten();
             if let Some(claim_result) = ruled {
-                assert!(self.has_majority(), "{attempt:?} would go on with only {:?}", self.claim_results);
                 was_stranded.then(|| report(Stall::Running));
                 return Ok(claim_result);
             }
@@ -91,8 +79,8 @@ impl<'w> Canvass<'w> {
         }
     }
 
-    /// Returns the gravest claim result, once a majority has ruled or it seems that none will. It never insists.
-    pub(in crate::commit) async fn run_briefly(&mut self) -> Option<ClaimResult> {
+    /// Returns once a majority has ruled, or it seems that none will. It never insists.
+    pub(super) async fn run_briefly(&mut self) {
         let (worker, mut backoff) = (self.worker, PAUSES);
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
@@ -100,13 +88,15 @@ impl<'w> Canvass<'w> {
             let is_down = |group| worker.troubled_for(group) >= WRITE_PATIENCE;
             let may_rule = |group| !self.declined.contains(&group) && !is_down(group);
             if now >= give_up_at
-                || !self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(may_rule))
+                || !self
+                    .quorum
+                    .could_decide_without(|claim_replica| !claim_placement.places_of(claim_replica).any(may_rule))
             {
-                return self.claim_results.into_iter().flatten().max();
+                return;
             }
             self.ask(&claim_placement, false);
             match worker.until(now + backoff.pause(), pin!(self.listen(&claim_placement))).await {
-                Some(Some(claim_result)) => return Some(claim_result),
+                Some(Some(_)) => return,
                 Some(None) => worker.sleep(backoff.pause()).await,
                 None => {}
             }
@@ -125,7 +115,7 @@ impl<'w> Canvass<'w> {
     fn ask(&mut self, claim_placement: &ClaimPlacement, is_overdue: bool) {
         let worker = self.worker;
         let mut groups: Groups =
-            self.unruled().flat_map(|claim_replica| claim_placement.places_of(claim_replica)).collect();
+            self.quorum.unruled().flat_map(|claim_replica| claim_placement.places_of(claim_replica)).collect();
         let is_missing = self.claim.insists && groups.iter().any(|group| !self.awaited.contains(group));
         if is_missing && (is_overdue || worker.is_silent(GroupId::CATALOG)) {
             groups.extend(worker.directory().groups().into_iter().chain([GroupId::CATALOG]));
@@ -135,69 +125,44 @@ impl<'w> Canvass<'w> {
 
     /// `None` if every group has answered, and that is not enough.
     async fn listen(&mut self, claim_placement: &ClaimPlacement) -> Option<ClaimResult> {
-        while !self.has_majority() {
+        while self.quorum.verdict().is_none() {
             let (group, answer) = self.calls.next().await?;
             self.awaited.retain(|awaited| *awaited != group);
             if matches!(answer, Ok(None)) && !self.declined.contains(&group) {
                 self.declined.push(group);
             }
-            let Ok(Some(claim_results)) = answer else { continue };
-            for ((claim_replica, known), claim_result) in
-                self.bucket.into_iter().zip(&mut self.claim_results).zip(claim_results)
-            {
-                *known = known.or(claim_result);
-                let is_misplaced = match claim_result {
-                    None => claim_placement.places_of(claim_replica).eq([group]),
-                    Some(_) => claim_placement.places_of(claim_replica).all(|place| place != group),
-                };
-                if is_misplaced {
-                    self.worker.note_missed_claim_replica();
-                }
+            if let Ok(Some(claim_results)) = answer {
+                self.quorum.record(claim_results);
+                self.check_places(claim_placement, group, claim_results);
             }
         }
-        self.claim_results.iter().flatten().copied().max()
+        self.quorum.verdict()
     }
 
-    /// Those that the claim replicas have shown. Any request that is outstanding is dropped.
-    pub(in crate::commit) fn into_anchors(self) -> Groups {
-        let mut anchors = Groups::new();
-        for claim_result in self.claim_results {
-            match claim_result {
-                Some(ClaimResult::Anchored(anchor)) if !anchors.contains(&anchor) => anchors.push(anchor),
-                _ => {}
-            }
+    /// Notices a group that lacks a claim replica which it should hold, or holds one that it should not.
+    fn check_places(&self, claim_placement: &ClaimPlacement, group: GroupId, claim_results: ClaimResults) {
+        let is_misplaced = |(claim_replica, claim_result)| match claim_result {
+            None => claim_placement.places_of(claim_replica).eq([group]),
+            Some(_) => claim_placement.places_of(claim_replica).all(|place| place != group),
+        };
+        if self.quorum.bucket().into_iter().zip(claim_results).any(is_misplaced) {
+            self.worker.note_missed_claim_replica();
         }
-        anchors
     }
 
-    pub(in crate::commit) fn has_result(&self, claim_result: ClaimResult) -> bool {
-        self.claim_results.contains(&Some(claim_result))
-    }
-
-    pub(in crate::commit) fn has_majority(&self) -> bool {
-        self.claim_results.iter().flatten().count() >= MAJORITY
+    /// Any request that is outstanding is dropped.
+    pub(super) fn into_quorum(self) -> ClaimQuorum {
+        self.quorum
     }
 
     fn expects_majority(&self, claim_placement: &ClaimPlacement) -> bool {
         let will_answer = |group| self.awaited.contains(&group) && !self.worker.is_silent(group);
-        self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(will_answer))
+        self.quorum.could_decide_without(|claim_replica| !claim_placement.places_of(claim_replica).any(will_answer))
     }
 
     fn is_stranded(&self, claim_placement: &ClaimPlacement) -> bool {
-        !self.is_majority_without(|claim_replica| {
+        !self.quorum.could_decide_without(|claim_replica| {
             claim_placement.places_of(claim_replica).any(|group| self.worker.is_silent(group))
         })
-    }
-
-    fn is_majority_without(&self, is_lacking: impl Fn(ClaimReplica) -> bool) -> bool {
-        CLAIM_REPLICAS_PER_BUCKET - self.unruled().filter(|&claim_replica| is_lacking(claim_replica)).count()
-            >= MAJORITY
-    }
-
-    fn unruled(&self) -> impl Iterator<Item = ClaimReplica> {
-        self.bucket
-            .into_iter()
-            .zip(self.claim_results)
-            .filter_map(|(claim_replica, claim_result)| claim_result.is_none().then_some(claim_replica))
     }
 }

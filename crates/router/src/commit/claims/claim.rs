@@ -48,7 +48,8 @@ impl Coordinator {
     async fn claim(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         let (id, mut canvass) = (claim.id, Canvass::new(self, claim));
         let mut claim_result = canvass.run(locked).await?;
-        let (has_passed, anchors) = (canvass.has_result(ClaimResult::Passed), canvass.into_anchors());
+        let quorum = canvass.into_quorum();
+        let (has_passed, anchors) = (quorum.has_result(ClaimResult::Passed), quorum.anchors());
         if has_passed || !anchors.is_empty() {
             let has_committed = Box::pin(self.poll_anchors(id, anchors, has_passed)).await?;
             if let ClaimResult::Anchored(_) = claim_result {
@@ -89,9 +90,10 @@ impl Coordinator {
     /// Gives the gravest result that comes soon, and whether a majority has ruled.
     async fn claim_briefly(&self, claim: Claim) -> (ClaimResult, bool) {
         let mut canvass = Canvass::new(self, claim);
-        let answer = (canvass.run_briefly().await.unwrap_or(ClaimResult::Granted), canvass.has_majority());
-        self.call_each(&canvass.into_anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();
-        answer
+        canvass.run_briefly().await;
+        let quorum = canvass.into_quorum();
+        self.call_each(&quorum.anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();
+        (quorum.gravest().unwrap_or(ClaimResult::Granted), quorum.verdict().is_some())
     }
 
     pub(crate) async fn claim_to_commit(

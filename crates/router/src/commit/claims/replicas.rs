@@ -68,7 +68,7 @@ impl Coordinator {
     }
 
     /// For a claim that did not find a claim replica where it was meant to be, or found one where it was not.
-    pub(in crate::commit) fn note_missed_claim_replica(&self) {
+    pub(super) fn note_missed_claim_replica(&self) {
         self.process().claim_placement.has_missed_a_claim_replica.store(true, Relaxed);
         self.start_chore(Chore::LoadClaimPlacement, async |worker| worker.load_claim_placement().await.map(drop));
     }
