@@ -6,11 +6,12 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
     Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
-    Reply, Request, Rule, Term, Write, WriteScope, Written, replaced_meanwhile,
+    Reply, Request, Rule, Term, Write, WriteScope, Written,
 };
 
 use super::Operation;
-use crate::error::{Cause, Fault, RECEIPT_MAY_BE_LOST, unexpected_reply};
+use super::loss_guard::Dispatch;
+use crate::error::{Cause, Fault, unexpected_reply};
 use crate::routing::{Repair, WayOut};
 use crate::runtime::{Answer, Call, Question, rarely, reply_to};
 use crate::transaction::Transaction;
@@ -180,87 +181,28 @@ impl Operation {
         }
     }
 
-    /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
+    /// Waits for the group's window, and sends the request again if the group is replaced meanwhile.
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
         if self.needs_window(group, &request) && !self.worker.try_window(group) {
             rarely(|| self.worker.await_window(group)).await?;
             self.may_be_held_back.set(false);
         }
-        let (group_incarnations, entry) = (self.worker.group_incarnations(), route.entry());
-        let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
-        let is_plain_write = self.retryable_id().is_none()
-            && matches!(request, Request::Write(Write { scope: WriteScope::Alone { .. }, .. }));
-        if self.turned_away_under.get().is_some() {
-            self.worker.hear_of_losses(route).await?;
-        }
-        let mut answer = loop {
-            if group_incarnations.has_successors()
-                && !rarely(|| self.check_for_successor(entry, group, is_write)).await?
-            {
+        let (guard, way_out) = (&self.loss_guard, WayOut::of(&request));
+        let dispatch = Dispatch::new(self, route, group, &request);
+        guard.before_first_send(dispatch).await?;
+        loop {
+            let Some(sent_under) = guard.before_send(dispatch).await? else {
                 let (resends, effort) = Default::default();
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
-            }
-            // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
-            let sent_under = group_incarnations.mark();
-            if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
-                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
-            }
+            };
             self.cost.iter().for_each(|cost| cost.note_request(group));
-            let answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
+            let mut answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
             self.cost.iter().for_each(|cost| cost.note_answer(route, &answer));
-            if is_plain_write && answer.was_sent && matches!(answer.result, Err(Failure::StaleRouting)) {
-                self.turned_away_under.update(|first| first.or(Some(sent_under)));
+            if !matches!(answer.result, Err(Failure::Replaced)) {
+                guard.after_reply(dispatch, sent_under, &mut answer).await?;
+                return Ok(answer);
             }
-            if is_write && answer.result.is_ok() {
-                self.written.note_group(group, sent_under);
-                self.written.note_route(route, sent_under);
-            }
-            match &answer.result {
-                Err(Failure::Replaced) => request = answer.request,
-                _ => break answer,
-            }
-        };
-        // Anything but a write may have gone on to a successor that the router has heard of only since.
-        if !is_write
-            && group_incarnations.is_unconfirmed(group, entry)
-            && !rarely(|| self.worker.confirm_route(entry)).await?
-        {
-            if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
-                return Err(replaced_meanwhile());
-            }
-            answer.result = Err(Failure::StaleRouting);
-        }
-        Ok(answer)
-    }
-
-    /// False if the route is stale. Otherwise a write that is sent at once goes to the incarnation that was checked, or to none.
-    async fn check_for_successor(
-        &self,
-        entry: &CollectionEntry,
-        group: GroupId,
-        is_write: bool,
-    ) -> Result<bool, Cause> {
-        let (worker, group_incarnations) = (&self.worker, self.worker.group_incarnations());
-        loop {
-            let group_incarnation = group_incarnations.of(group);
-            worker.note_listing(group, group_incarnation);
-            if group_incarnations.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
-                return Ok(false);
-            }
-            if is_write && group_incarnations.is_joining_successor(group) {
-                // Or the restore of its ranges might undo a deletion.
-                worker.pass_on_recording(group).await?;
-                if let Some(id) = self.retryable_id() {
-                    worker.check_fence(id).await?;
-                }
-            }
-            // It was planned before this router had heard of the loss.
-            if is_write && self.loss_watermark().await?.is_some() {
-                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
-            }
-            if group_incarnations.of(group) == group_incarnation {
-                return Ok(true);
-            }
+            request = answer.request;
         }
     }
 

@@ -9,7 +9,7 @@ use crate::error::Cause;
 impl Operation {
     /// Comes after the replies for that time, and before anything in them is used.
     pub(crate) fn check_epoch(&self, time: Timestamp) -> Result<(), Cause> {
-        let epoch = self.transaction().map_or(self.epoch, |transaction| transaction.epoch);
+        let epoch = self.transaction().map_or(self.loss_guard.epoch(), |transaction| transaction.epoch);
         if self.worker.recovery().has_epoch_ended(epoch) && !epoch.is_safe(time) && Rule::EndOldSnapshots.holds() {
             let message = "the loss of a group has been accepted since this snapshot was taken";
             return Err(Cause::new(Code::SnapshotUnavailable, message));
@@ -19,7 +19,7 @@ impl Operation {
 
     /// For a read that takes a snapshot of its own, or starts again.
     pub(crate) fn renew_epoch(&mut self) {
-        self.epoch = self.worker.recovery().epoch();
+        self.loss_guard.set_epoch(self.worker.recovery().epoch());
     }
 
     /// A snapshot session will name the time of its first read from then on.

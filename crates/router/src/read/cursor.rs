@@ -257,7 +257,7 @@ impl Operation {
             tenant: self.tenant,
             session: self.session,
             attempt: self.transaction().map(|transaction| transaction.attempt()),
-            epoch: self.epoch,
+            epoch: self.loss_guard.epoch(),
             grounds: Grounds::default(),
             keep_when_idle: batching.keep_when_idle,
             is_change_stream: results.changes.is_some(),
@@ -344,7 +344,7 @@ impl Operation {
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
         }
-        self.epoch = cursor.epoch;
+        self.loss_guard.set_epoch(cursor.epoch);
         let results = cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))?;
         Ok((results, cursor.time_left))
     }

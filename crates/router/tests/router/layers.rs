@@ -90,6 +90,7 @@ const CALLS_INTO_RECOVERY: &[(&str, &[&str])] = &[
     ("operation/begin.rs", &["check_sent_since_loss", "make_safe"]),
     ("operation/catch_up.rs", &["epoch"]),
     ("operation/epoch.rs", &["epoch", "has_epoch_ended", "make_safe"]),
+    ("operation/loss_guard.rs", &["may_precede_loss"]),
     ("operation/mod.rs", &["epoch", "should_hang_up_on"]),
     ("operation/route.rs", &["epoch"]),
     ("read/keepalive.rs", &["time_before"]),
