@@ -1,0 +1,121 @@
+//! Sending a round of writes outside any transaction.
+//!
+//! Invariant: each request has an ID, and its documents' entries in global indexes are posted before they are written.
+
+use std::sync::Arc;
+
+use futures::future::try_join;
+use smallvec::smallvec;
+use waybill_catalog::Route;
+use waybill_protocol::{Change, GroupId, Rule, SessionId, StatementResult, TransactionId, Write, WriteScope, Written};
+
+use super::Writes;
+use super::send::{Round, RunResult, Runs, note_posted};
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::operation::Operation;
+use crate::runtime::{rarely, try_join_all};
+
+/// An update that needs a different entry each time, as with `$currentDate`, is run in a transaction instead.
+const REFUSALS_MAX: u32 = 2;
+
+/// The next number of one of the router's own sessions, which nothing else uses until this is dropped: a group takes
+/// a session's higher number to mean that its lower ones are over.
+pub(super) struct LentId {
+    worker: Writes,
+    pub(super) id: TransactionId,
+}
+
+impl Operation {
+    /// The statements go under `id`, or under a lent one.
+    pub(super) async fn send_alone(
+        &mut self,
+        route: &Arc<Route>,
+        round: Round,
+        id: Option<TransactionId>,
+        ordered: bool,
+    ) -> Result<Runs<RunResult>, Cause> {
+        let mut lent = None;
+        let id = id.unwrap_or_else(|| lent.insert(self.worker.lend_id()).id);
+        let needed = round.postings(route);
+        let mut postings = needed.concat();
+        if !postings.is_empty() && Rule::PostBeforeInserting.holds() {
+            let posted = rarely(|| self.poster.post(self, route, std::mem::take(&mut postings))).await;
+            if Fault::unless_moved(posted)?.is_none() {
+                return Ok(round.into_runs().iter().map(|(group, run)| RunResult::unsent(*group, run)).collect());
+            }
+        }
+        let this = &*self;
+        let mut requests = round.into_runs().into_iter().zip(needed).map(|(run, needed)| async move {
+            let (group, numbers) = (run.0, run.1.iter().map(|statement| statement.number).collect());
+            let scope = WriteScope::Alone { id, floor: this.worker.floor() };
+            let written = match this.ask_write(route, group, this.new_write(route, run, scope, ordered, &needed)).await
+            {
+                Ok((_, written)) if written.unposted.is_empty() => Ok(written),
+                Ok((write, written)) => rarely(|| this.post_and_go_on(route, group, write, written)).await,
+                Err(fault) => Err(fault),
+            };
+            Ok::<_, Cause>(RunResult::new(group, numbers, Fault::unless_moved(written)?, false))
+        });
+        let runs = match requests.len() {
+            // Only while `Rule::PostBeforeInserting` is switched off.
+            _ if !postings.is_empty() => {
+                rarely(|| try_join(try_join_all(&mut requests), this.post_beside(route, postings))).await?.0.into()
+            }
+            1 => smallvec![requests.next().expect("there is one").await?],
+            _ => try_join_all(&mut requests).await?.into(),
+        };
+        drop(requests);
+        self.deliver_departures(route, runs).await
+    }
+
+    /// For a write that has stopped at a statement whose entries had not been posted.
+    async fn post_and_go_on(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        mut write: Write,
+        mut written: Written,
+    ) -> Result<Written, Fault> {
+        let (mut results, mut refusals) = (Vec::new(), 0);
+        loop {
+            refusals = if written.results.is_empty() { refusals + 1 } else { 1 };
+            write.statements.drain(..written.results.len().min(write.statements.len()));
+            results.append(&mut written.results);
+            let postings = std::mem::take(&mut written.unposted);
+            match write.statements.first().map(|statement| &statement.change) {
+                _ if postings.is_empty() => break,
+                None => return Err(unexpected_reply().into()),
+                Some(Change::Update { .. }) if refusals >= REFUSALS_MAX => {
+                    results.push(StatementResult::SearchTooLong);
+                    break;
+                }
+                Some(_) => note_posted(&mut write, &postings),
+            }
+            self.poster.post(self, route, postings).await?;
+            if let WriteScope::Alone { floor, .. } = &mut write.scope
+                && Rule::WriteAbovePosting.holds()
+            {
+                *floor = self.worker.floor();
+            }
+            (write, written) = self.ask_write(route, group, write).await?;
+        }
+        Ok(Written { results, ..written })
+    }
+}
+
+impl Writes {
+    pub(super) fn lend_id(&self) -> LentId {
+        let spare = self.local().spare_ids.borrow_mut().pop();
+        let last = spare.unwrap_or_else(|| {
+            let session = SessionId((u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes());
+            TransactionId { session, number: 0 }
+        });
+        LentId { worker: self.clone(), id: TransactionId { number: last.number + 1, ..last } }
+    }
+}
+
+impl Drop for LentId {
+    fn drop(&mut self) {
+        self.worker.local().spare_ids.borrow_mut().push(self.id);
+    }
+}
