@@ -11,7 +11,7 @@ why it ends, and so was each way in which a group makes a request wait. That fou
 | A write that must search, outside a transaction (`write/search.rs`) | It queues with the age of its first try, and checks its search under its locks. Once lost tries have wasted 5 s, [later writers wait for it](../bugs/transactions/bug-overtaken_write_gets_a_conflict.md), and it [wounds later transactions](../bugs/transactions/bug-sorted_write_starves_behind_long_transactions.md). |
 | An `updateMany` or a `deleteMany` that follows a document (`write/many.rs`) | [The same right of way](../bugs/transactions/bug-update_many_never_ends_beside_a_busy_document.md). This table had overlooked it. |
 | A write that must search, in a transaction | 100 tries. |
-| A write whose index entries keep changing (`write/send.rs`) | After a few refusals it runs as a transaction, which locks first. |
+| A write whose index entries keep changing (`write/alone.rs`) | After a few refusals it runs as a transaction, which locks first. |
 | A transaction's reruns | They keep their age, and while one runs it is wounded only by a write that is over 5 s older. They stop deferring, sharing and reporting mere silence. |
 | A statement behind a lock (`shard/src/waiting.rs`) | Queues go by rank, and nobody joins ahead for long. A stalled holder is wounded, an idle one ends in 60 s, a prepared one is settled. |
 | A decision behind an increment | It waits only for earlier times, so there is no cycle. |
