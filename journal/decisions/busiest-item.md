@@ -78,3 +78,6 @@ took 4 to 8 ms on them, so they are slower than the probe suggests, and their sp
 
 What is left of a reader's hold is the grant, two statements on other documents, the commit and the decision: five round
 trips. An application that uses a guarded `$inc` in place of the read avoids all of it.
+
+**A failure that was the tool's own.** `--items 2000 --round-trip-us 2000` failed its check of progress while loading. The stock was one ordered insert of 10,000 documents, each in another group than the last, so each waited for the one before.
+That outlasted the simulated client's 30 s. It is now loaded unordered.

@@ -22,6 +22,7 @@ And one removal of a counter with a million versions is a batch of a million row
 - The primary logs one removal for all of a document's deletions in a turn, and none once the collection's rows have gone.
 - A store that gives up keeps the deletion, which hides the rest (`rocks/src/removal.rs`). A read stops at it, and a scan seeks past the document after 16 rows.
 - If that deletion is still the latest version, the store's upkeep deletes the rows beneath it, 2,048 at a time (`rocks/src/clearing.rs`). Otherwise compactions sweep them, as for any live document. They now also drop a deletion that a later version hides.
+- A past of over 16,384 rows is flushed before that and after, so that a compaction drops its tombstones at once. With only the second flush, scans of a young store still met 140,000 of them: RocksDB moves a file that overlaps none, without rewriting it.
 - A pass of [folding](folding.md) removes the deletion in the end, and finds any that a restart has forgotten.
 
 ## What else grows with a key's past
@@ -40,6 +41,8 @@ This is one run of a development build on a crowded machine, with its files in m
 | Queue: the first query | 1.5, 0.7 | 0.9, 0.6 | 6.4, 58 |
 | Queue: the first scan | 19, 152 | 1.0, 0.9 | 1.0, 0.9 |
 | Capped: the first scan backwards by `_id` | 166, 1,839 | 0.8, 0.9 | under 8 |
+
+With the clearing, a counter of a million versions was deleted beside a live one, and a collection of 300,000 deleted documents was dropped. While all that expired, the worst write to another collection took 13 ms.
 
 No median grew with the past, in any workload. **What still grows is the first walk of a run of dead keys on each primary**, which [then leaps over it](queues.md). That takes 0.5 to 1.5 µs for each dead key, and 18 µs for a document backwards.
 By reading, a transaction whose snapshot is older than a run must walk it each time, and the check of a unique key does so without a break.

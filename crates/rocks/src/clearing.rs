@@ -17,7 +17,7 @@ use waybill_storage::{HORIZON_KEY, Rows, Scan, Store, StoreError, Table, Version
 use crate::backpressure;
 use crate::database::Database;
 use crate::options::{TOMBSTONE_RUN, document_of};
-use crate::rows::RocksRows;
+use crate::rows::{RocksRows, few_keys};
 use crate::upkeep::rest_after;
 
 /// Entries wait while a slice's tombstones are written.
@@ -44,8 +44,14 @@ impl LongPasts {
 
 #[derive(Default)]
 pub(crate) struct Clearing {
-    /// The last row that has been passed in the document under way, and how many have been deleted.
-    passed: Option<(Vec<u8>, usize)>,
+    under_way: Option<Past>,
+}
+
+struct Past {
+    /// The last row that has been passed.
+    passed: Vec<u8>,
+    /// It had over `TOMBSTONE_RUN` rows.
+    is_vast: bool,
 }
 
 impl Clearing {
@@ -63,17 +69,14 @@ impl Clearing {
     pub(crate) fn try_step(&mut self, database: &Database) -> Result<bool, StoreError> {
         if database.background.is_full() || !backpressure::delay(database, 1)?.is_zero() {
             return Ok(false);
-        } else if let Some((last, deleted)) = self.passed.take() {
-            self.passed = clear_slice(database, &last, deleted)?;
+        } else if let Some(past) = self.under_way.take() {
+            self.under_way = past.clear_slice(database)?;
             return Ok(true);
         }
         let Some((document, time)) = database.background.long_pasts.lock().pop_first() else { return Ok(false) };
-        if !is_beneath_stored_horizon(database, time)? {
-            return Ok(true);
+        if is_beneath_stored_horizon(database, time)? {
+            self.under_way = Past::beneath(database, &document, time)?;
         }
-        let deletion = version_key(&document, time, VersionKind::Deleted);
-        let mut rows = versions_from(database, &version_key(&document, Timestamp::MAX, VersionKind::Whole), &document);
-        self.passed = (rows.advance()? && rows.key() == deletion).then_some((deletion, 0));
         Ok(true)
     }
 }
@@ -85,25 +88,39 @@ fn is_beneath_stored_horizon(database: &Database, time: Timestamp) -> Result<boo
     Ok(row.is_some_and(|row| row[..] >= time.0.to_be_bytes()[..]))
 }
 
-fn clear_slice(database: &Database, last: &[u8], deleted: usize) -> Result<Option<(Vec<u8>, usize)>, StoreError> {
-    let mut rows = versions_from(database, &[last, &[0]].concat(), document_of(last));
-    let (mut batch, mut last) = (WriteBatch::new(), Vec::new());
-    while batch.len() < SLICE_ROWS && rows.advance()? {
-        batch.delete_cf(database.family(Table::Documents), rows.key());
-        rows.key().clone_into(&mut last);
+impl Past {
+    /// Nothing if the document has been written since this deletion.
+    fn beneath(database: &Database, document: &[u8], time: Timestamp) -> Result<Option<Self>, StoreError> {
+        let (start, end) = (&version_key(document, Timestamp::MAX, VersionKind::Whole), &versions_end(document));
+        let scan = Scan { table: Table::Documents, start, end, reverse: false, one_document: true };
+        let (deletion, mut rows) =
+            (version_key(document, time, VersionKind::Deleted), RocksRows::open_keys(database.reader(), scan));
+        if !rows.advance()? || rows.key() != deletion {
+            return Ok(None);
+        }
+        let past = Self { passed: deletion, is_vast: few_keys(database.reader(), scan, TOMBSTONE_RUN)?.is_none() };
+        past.flush_if_vast(database)?;
+        Ok(Some(past))
     }
-    let _turn = database.take_turn_to_write();
-    database.write(&batch)?;
-    let deleted = deleted + batch.len();
-    if batch.len() < SLICE_ROWS && deleted >= TOMBSTONE_RUN {
-        // So long a run is compacted as soon as it is in a file.
-        database.start_flush()?;
-    }
-    Ok((batch.len() == SLICE_ROWS).then_some((last, deleted)))
-}
 
-fn versions_from<'a>(database: &'a Database, start: &[u8], document: &[u8]) -> RocksRows<'a> {
-    let end = &versions_end(document);
-    let scan = Scan { table: Table::Documents, start, end, reverse: false, one_document: false };
-    RocksRows::open_cold_keys(database.reader(), scan)
+    /// Returns what is left of it.
+    fn clear_slice(mut self, database: &Database) -> Result<Option<Self>, StoreError> {
+        let (start, end) = (&[&self.passed[..], &[0]].concat(), &versions_end(document_of(&self.passed)));
+        let scan = Scan { table: Table::Documents, start, end, reverse: false, one_document: false };
+        let (mut rows, mut batch) = (RocksRows::open_cold_keys(database.reader(), scan), WriteBatch::new());
+        while batch.len() < SLICE_ROWS && rows.advance()? {
+            batch.delete_cf(database.family(Table::Documents), rows.key());
+            rows.key().clone_into(&mut self.passed);
+        }
+        let turn = database.take_turn_to_write();
+        database.write(&batch)?;
+        drop(turn);
+        if batch.len() < SLICE_ROWS { self.flush_if_vast(database).map(|()| None) } else { Ok(Some(self)) }
+    }
+
+    /// So long a run of tombstones is compacted as soon as it is in a file. Its rows must be in another, since a file that
+    /// overlaps none is only moved down.
+    fn flush_if_vast(&self, database: &Database) -> Result<(), StoreError> {
+        if self.is_vast { database.flush(false) } else { Ok(()) }
+    }
 }

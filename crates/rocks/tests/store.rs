@@ -365,27 +365,32 @@ fn deleted_documents_give_their_space_back_with_no_further_writes() {
 }
 
 #[test]
-fn a_deleted_document_with_a_long_past_gives_its_space_back() {
-    let directory = tempfile::tempdir().unwrap();
-    let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
-    let (mut store, mut batch) = (RocksStore::open(directory.path(), budget).unwrap(), Batch::default());
-    let (table, mut value) = (Table::Documents, [0; 600]);
-    SmallRng::seed_from_u64(1).fill(&mut value);
-    for key in (1..20_000).map(|time| version_key(b"counter", Timestamp(time), VersionKind::Whole)) {
-        batch.push(Mutation::Put { table, key: &key, value: &value });
-    }
-    let newest = &version_key(b"counter", Timestamp(20_000), VersionKind::Deleted);
-    batch.push(Mutation::Put { table, key: newest, value: b"" });
-    apply(&mut store, batch.into_entry(), position(1)).unwrap();
-    store.compact().unwrap();
-    assert!(store.property("rocksdb.live-blob-file-size") > 10_000_000);
+fn a_deleted_document_with_a_long_past_leaves_neither_blobs_nor_tombstones() {
+    for is_in_files in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
+        let (mut store, mut batch) = (RocksStore::open(directory.path(), budget).unwrap(), Batch::default());
+        let (table, mut value) = (Table::Documents, [0; 600]);
+        SmallRng::seed_from_u64(1).fill(&mut value);
+        for key in (1..20_000).map(|time| version_key(b"counter", Timestamp(time), VersionKind::Whole)) {
+            batch.push(Mutation::Put { table, key: &key, value: &value });
+        }
+        let newest = &version_key(b"counter", Timestamp(20_000), VersionKind::Deleted);
+        batch.push(Mutation::Put { table, key: newest, value: b"" });
+        apply(&mut store, batch.into_entry(), position(1)).unwrap();
+        if is_in_files {
+            store.compact().unwrap();
+            assert!(store.property("rocksdb.live-blob-file-size") > 10_000_000);
+        }
 
-    let mut batch = Batch::default();
-    batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &20_000_u64.to_be_bytes() });
-    batch.push(Mutation::DeleteVersions { newest });
-    apply(&mut store, batch.into_entry(), position(2)).unwrap();
-    eventually(|| (store.property("rocksdb.live-blob-file-size") == 0).then_some(()));
-    assert_eq!(rows(&store, whole(table)).unwrap(), [(newest.clone(), Vec::new())]);
+        let mut batch = Batch::default();
+        batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &20_000_u64.to_be_bytes() });
+        batch.push(Mutation::DeleteVersions { newest });
+        apply(&mut store, batch.into_entry(), position(2)).unwrap();
+        let is_alone = || !store.holds_at_least(whole(table), 2).unwrap();
+        eventually(|| (store.property("rocksdb.live-blob-file-size") == 0 && is_alone()).then_some(()));
+        assert_eq!(rows(&store, whole(table)).unwrap(), [(newest.clone(), Vec::new())]);
+    }
 }
 
 /// As after a load and then some quiet days: the oldest tenth of the files has nearly all of the bytes.
