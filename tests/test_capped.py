@@ -200,3 +200,35 @@ def test_statistics_give_the_limits(db):
     [stage] = log.aggregate([{"$collStats": {"storageStats": {"scale": 1024}}}])
     for stats in [db.command("collStats", "log", scale=1024), stage["storageStats"]]:
         assert (stats["max"], stats["maxSize"]) == (500, 64)
+
+
+def scans(db, **options):
+    log = db.create_collection("scans", capped=True, size=1 << 20)
+    log.insert_many({"_id": id, "bay": bay} for id, bay in zip("kcta", [2, 1, 2, 1], strict=True))
+    log.create_index("bay", **options)
+    log.insert_many([{"_id": "b", "bay": 2}, {"_id": "z"}, {"_id": "y", "bay": [3, 1]}])
+    return log
+
+
+@pytest.mark.parametrize("options", [{}, {"sparse": True}, {"partialFilterExpression": {"bay": {"$gt": 0}}}])
+def test_an_index_keeps_equal_keys_in_the_order_of_insertion(db, options):
+    log = scans(db, **options)
+    assert ids(log.find({"bay": 2}, batch_size=2)) == [*"ktb"] and ids(log.find({"bay": {"$gte": 1}})) == [*"cayktb"]
+    assert ids(log.find(hint="bay_1")) == [*("" if options else "z"), *"cayktb"]
+    assert ids(log.find(hint=[("bay", 1)], min={"bay": 2}, max={"bay": 3})) == [*"ktb"]
+    assert ids(log.find({"bay": 2}, sort=[("_id", 1)])) == [*"bkt"]
+    log.delete_one({"bay": 2})
+    assert log.find_one_and_update({"bay": 2}, {"$set": {"bay": 1}}) == {"_id": "t", "bay": 2}
+    assert ids(log.find({"bay": 1})) == [*"ctay"]
+    assert log.create_index("bay", **options) and db.command("validate", "scans")["valid"]
+    assert log.index_information()["bay_1"] == {"v": 2, "key": [("bay", 1)], **options}
+
+
+def test_an_index_of_a_capped_collection_can_be_made_unique(db):
+    log = scans(db)
+    db.command("collMod", "scans", index={"name": "bay_1", "prepareUnique": True})
+    with fails(11000):
+        log.insert_one({"bay": 2})
+    log.delete_many({"_id": {"$in": [*"tbay"]}})
+    db.command("collMod", "scans", index={"name": "bay_1", "unique": True})
+    assert log.index_information()["bay_1"]["unique"] and ids(log.find(hint="bay_1")) == [*"zck"]

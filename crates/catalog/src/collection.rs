@@ -191,6 +191,7 @@ impl CollectionEntry {
             coming_shard_key: self.coming_shard_key.as_ref().map(|coming| coming.key.clone()),
             indexes: self
                 .indexes_and_trials()
+                .chain(self.indexes.iter().filter_map(IndexEntry::hidden_successor))
                 .map(|index| Index { id: index.id, spec: index.enforced_spec() })
                 .collect(),
             global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),

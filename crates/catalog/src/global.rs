@@ -180,7 +180,9 @@ impl IndexEntry {
     fn should_be_global(&self, shard_key: &KeyPattern, is_widely_spread: bool) -> Result<bool> {
         let spec = self.parsed()?;
         // A query that lists the values of the shard key's first field goes to few groups as it is.
-        let can_help = spec.is_plain() && spec.pattern().paths().next() != shard_key.paths().next();
+        let can_help = spec.is_plain()
+            && !spec.has_doubtful_entries()
+            && spec.pattern().paths().next() != shard_key.paths().next();
         // Expiry soon leaves most entries stale.
         let by_default = is_widely_spread && self.withdrawal.is_none() && spec.lifetime().is_none();
         Ok(can_help && spec.pinned_global().unwrap_or(by_default))

@@ -14,7 +14,7 @@ use waybill_protocol::{Document, IndexId};
 use crate::collection::same_pattern;
 use crate::fields::{number, shared};
 use crate::packing::{packed, unpacked};
-use crate::{CollectionEntry, Withdrawal};
+use crate::{CollectionEntry, Successor, Withdrawal};
 
 const INDEXES_MAX: usize = 64;
 const UNIQUE_REFUSAL: &str = "the unique index";
@@ -30,6 +30,8 @@ pub struct IndexEntry {
     pub withdrawal: Option<Withdrawal>,
     /// While it is being made unique: the id of its trial. See `conversion`.
     pub conversion: Option<IndexId>,
+    /// While it is being built again. See `renewal`.
+    pub successor: Option<Successor>,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +54,7 @@ enum Support {
 impl IndexEntry {
     /// One that is built.
     pub(crate) fn new(id: IndexId, spec: Document) -> Self {
-        Self { id, spec, building: false, build: id, withdrawal: None, conversion: None }
+        Self { id, spec, building: false, build: id, withdrawal: None, conversion: None, successor: None }
     }
 
     /// It costs little, since a filter is compiled only if it is used.
@@ -65,6 +67,7 @@ impl IndexEntry {
             rawdoc! { "id": i64::from(self.id.0), "spec": packed(trusted(&self.spec), 3), "building": self.building };
         document.append(cstr!("build"), i64::from(self.build.0));
         self.withdrawal.iter().for_each(|it| document.append(cstr!("withdrawal"), it.to_document()));
+        self.successor.iter().for_each(|it| document.append(cstr!("successor"), it.to_document()));
         document
     }
 
@@ -77,6 +80,7 @@ impl IndexEntry {
             build: IndexId(number(document, "build").ok()?),
             withdrawal: document.get_document("withdrawal").ok().and_then(Withdrawal::from_document),
             conversion: None,
+            successor: document.get_document("successor").ok().and_then(Successor::from_document),
         })
     }
 }
@@ -89,9 +93,10 @@ impl CollectionEntry {
         let mut next = self.redefined();
         let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
         let meter = WorkMeter::start();
-        let default = self.collation()?;
+        let (default, is_capped) = (self.collation()?, Cap::of_options(trusted(&self.options))?.is_some());
         for spec in wanted {
-            let spec = &spec.inheriting(default);
+            let spec = spec.inheriting(default);
+            let spec = &if is_capped { spec } else { spec.without_position() };
             spec.check_kind()?;
             let is_on_id = same_pattern(spec.pattern(), IndexSpec::primary().pattern());
             let clustered_name = self.clustered_name();
@@ -199,20 +204,25 @@ impl CollectionEntry {
         self.builds().concat()
     }
 
-    /// The indexes of each build that has not ended. A conversion counts as the build of its trial.
+    /// The indexes of each build that has not ended. A conversion counts as the build of its trial, and a renewal as its successor's.
     pub fn builds(&self) -> Vec<Vec<IndexId>> {
         let trials = self.indexes.iter().filter_map(|index| Some(vec![index.conversion?]));
+        let successors = self.indexes.iter().filter_map(|index| Some(vec![index.successor.as_ref()?.id]));
         let builds = self.indexes.chunk_by(|a, b| a.build == b.build).filter(|build| build[0].building);
-        trials.chain(builds.map(|build| build.iter().map(|index| index.id).collect())).collect()
+        trials.chain(successors).chain(builds.map(|build| build.iter().map(|index| index.id).collect())).collect()
     }
 
     pub fn finish_indexes(&self, built: &[IndexId]) -> Self {
         let is_proven = |index: &IndexEntry| index.conversion.is_some_and(|trial| built.contains(&trial));
-        let mut next = if self.indexes.iter().any(is_proven) { self.with_new_rules() } else { self.revised() };
+        let is_renewed = |index: &IndexEntry| index.successor.as_ref().is_some_and(|it| built.contains(&it.id));
+        let changes_rules = self.indexes.iter().any(|index| is_proven(index) || is_renewed(index));
+        let mut next = if changes_rules { self.with_new_rules() } else { self.revised() };
         for index in &mut next.indexes {
             index.building &= !built.contains(&index.id);
             if is_proven(index) {
                 index.finish_conversion();
+            } else if is_renewed(index) {
+                index.finish_renewal();
             }
         }
         next
@@ -240,6 +250,7 @@ impl CollectionEntry {
         let mut next = self.with_new_rules();
         next.indexes.retain(|index| !ids.contains(&index.id));
         next.indexes.iter_mut().for_each(|index| _ = index.conversion.take_if(|trial| ids.contains(trial)));
+        next.indexes.iter_mut().for_each(|index| _ = index.successor.take_if(|it| ids.contains(&it.id)));
         next.generations.retain(|generation| !ids.contains(&generation.definition.index));
         next
     }

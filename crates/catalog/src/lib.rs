@@ -28,6 +28,7 @@ mod options;
 mod outline;
 mod packing;
 mod rename;
+mod renewal;
 mod route;
 mod system;
 mod time_series;
@@ -55,6 +56,7 @@ pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_
 pub use options::Modification;
 pub use outline::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
 pub use rename::{Arrival, Departure, Replaced};
+pub use renewal::Successor;
 pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
 pub use time_series::TimeSeries;

@@ -70,7 +70,9 @@ pub(crate) fn gates_in_use(crates: &Path, version: u32) -> Result<BTreeSet<Strin
     }
     let ending = format!(":Self=Self({version});");
     let declared = code.match_indices(&ending).filter_map(|(at, _)| Some(code[..at].rsplit_once("const")?.1));
-    Ok(declared.filter(|name| code.contains(&format!("VersionGate::{name}.is_open_at("))).map(Into::into).collect())
+    let ways_to_ask =
+        |name: &str| [format!("VersionGate::{name}.is_open_at("), format!(".is_open(VersionGate::{name})")];
+    Ok(declared.filter(|name| ways_to_ask(name).iter().any(|way| code.contains(way))).map(Into::into).collect())
 }
 
 #[cfg(test)]

@@ -30,6 +30,8 @@ impl VersionGate {
     pub const KEY_ZONE_COPIES: Self = Self(32);
     /// A group logs which of its outcomes have changed, for an archive to follow.
     pub const OUTCOME_LOGS: Self = Self(32);
+    /// An index may have `KeyVersion::Third`, positions in its keys, or a successor.
+    pub const RENEWED_INDEXES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

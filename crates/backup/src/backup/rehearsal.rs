@@ -150,7 +150,7 @@ impl Rules {
             let begin =
                 |spec: IndexSpec| entry.begin_indexes(std::slice::from_ref(&spec)).map(|(next, _)| (spec, next));
             let spec = IndexSpec::parse(&IndexSpec::to_make_again(index, &definition.options));
-            match spec.and_then(IndexSpec::with_latest_keys).and_then(begin) {
+            match spec.and_then(|spec| spec.with_latest_keys(true)).and_then(begin) {
                 Ok((spec, next)) => {
                     entry = next.with_context(|| format!("its index {} repeats another", spec.name()))?;
                     indexes.push(spec);

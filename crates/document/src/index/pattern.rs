@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{KeyRange, bounds, collated, for_each_tuple};
 use crate::{
-    Collation, Error, Filter, Result, Sort, key, path,
+    Cap, Collation, Error, Filter, Result, Sort, key, path,
     value::{Kind, Value, ValueBuf},
     work,
 };
@@ -13,7 +13,9 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct KeyPattern {
     document: RawDocumentBuf,
+    /// Those of the document, and then a capped collection's position if `ends_in_position`.
     pub(crate) fields: Vec<Field>,
+    ends_in_position: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,7 +58,22 @@ impl KeyPattern {
         ensure!(!fields.is_empty(), CannotCreateIndex, "Index keys cannot be empty.");
         let hashed = fields.iter().filter(|field| field.order == Order::Hashed).count();
         ensure!(hashed <= 1, 31303, "A maximum of one index field is allowed to be hashed but found {hashed}");
-        Ok(Self { document: pattern.to_owned(), fields })
+        Ok(Self { document: pattern.to_owned(), fields, ends_in_position: false })
+    }
+
+    pub(crate) fn ends_in_position(&self) -> bool {
+        self.ends_in_position
+    }
+
+    pub(super) fn set_ends_in_position(&mut self, ends_in_position: bool) {
+        self.fields.truncate(self.listed().len());
+        self.fields.extend(ends_in_position.then(|| Field { path: Cap::POSITION.into(), order: Order::Ascending }));
+        self.ends_in_position = ends_in_position;
+    }
+
+    /// The fields that clients know of.
+    pub(crate) fn listed(&self) -> &[Field] {
+        &self.fields[..self.fields.len() - usize::from(self.ends_in_position)]
     }
 
     pub fn as_document(&self) -> &RawDocument {
@@ -69,7 +86,7 @@ impl KeyPattern {
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &str> {
-        self.fields.iter().map(|field| &*field.path)
+        self.listed().iter().map(|field| &*field.path)
     }
 
     /// Asked of a shard key, about a filter that gives an `_id`. If documents that share it could tie in `sort`, a longer
@@ -140,12 +157,12 @@ impl KeyPattern {
     /// The key of a chunk's bound, which names each field by its whole path. A hashed field's value is the hash itself.
     pub fn encode_bound(&self, bound: &RawDocument) -> Result<Vec<u8>> {
         let bound = Value::from(bound);
-        let fits = bound.len() == self.fields.len()
+        let fits = bound.len() == self.listed().len()
             && self.paths().map(|path| bound.get(path)).all(|value| !value.is_missing() && !value.is_array());
         ensure!(fits, BadValue, "{bound} is not a value of the shard key {}", Value::from(&self.document));
         work::bounded(|| {
             let mut key = Vec::new();
-            for field in &self.fields {
+            for field in self.listed() {
                 let start = key.len();
                 key::append(bound.get(&*field.path), &mut key);
                 if field.order == Order::Descending {
@@ -199,7 +216,7 @@ fn scan(fields: &[Field], filter: &Filter, multikey: bool) -> bounds::Scan {
 /// By meaning, so that `{a: 1}` equals `{a: 1.0}`.
 impl PartialEq for KeyPattern {
     fn eq(&self, other: &Self) -> bool {
-        self.fields == other.fields
+        self.listed() == other.listed()
     }
 }
 

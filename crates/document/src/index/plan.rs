@@ -27,7 +27,7 @@ impl<'a> Candidate<'a> {
     pub(super) fn describe(self, condition: &Condition) -> Vec<(&'a str, Vec<String>)> {
         self.spec.keyed(condition, |condition| {
             let mut limits = Limits::new(&self.spec.pattern().fields, condition, self.multikey, self.contents);
-            let ordinary = self.spec.pattern().fields.iter().take_while(|field| !field.is_special());
+            let ordinary = self.spec.pattern().listed().iter().take_while(|field| !field.is_special());
             let describe = |(position, field): (usize, &'a super::Field)| {
                 let limit = limits.get(position).map(|it| Ends::of(condition, &field.path).describe(&it.intervals));
                 (&*field.path, limit.unwrap_or_else(|| vec!["[MinKey, MaxKey]".to_owned()]))

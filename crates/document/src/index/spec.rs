@@ -3,6 +3,7 @@
 mod eligibility;
 mod keys;
 mod options;
+mod renewal;
 
 use std::{
     sync::{Arc, LazyLock},
@@ -36,6 +37,7 @@ pub struct IndexSpec {
     background: Option<bool>,
     expire_after_seconds: Option<i32>,
     partial: Option<KeptFilter>,
+    tests_places: bool,
     /// One that is asked for without it takes its collection's. One that is stored without it is simple.
     collation: Option<Collation>,
     special: Option<Arc<Special>>,

@@ -62,6 +62,12 @@ impl Operation {
                     Some((choice, _)) => worker.load_to_change_index(namespace, choice).await?,
                     None => worker.load_existing(namespace).await?,
                 };
+                if let Some((choice, changes)) = &change.index
+                    && trusted(changes).get_bool("prepareUnique").is_ok_and(|is_asked| is_asked)
+                    && !worker.ready_for_uniqueness(route.entry(), choice).await?
+                {
+                    continue;
+                }
                 let (next, index_before) = route.entry().modify(&change)?;
                 if let Some((before, (_, changes))) = index_before.as_ref().zip(change.index.as_ref()) {
                     let mut asked = trusted(changes).to_owned();

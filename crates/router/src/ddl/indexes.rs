@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{CollectionEntry, IndexChoice, Route};
 use waybill_document::{Code, IndexSpec, trusted};
-use waybill_protocol::{Document, IndexId, request};
+use waybill_protocol::{Document, IndexId, VersionGate, request};
 
 use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
@@ -29,7 +29,7 @@ impl Operation {
         if self.transaction().is_some() {
             return perform_noted!(self, async {
                 Ddl::of(&self.worker).check_lifetimes(&specs)?;
-                let specs = new_indexes(&specs)?;
+                let specs = Ddl::of(&self.worker).new_indexes(&specs).await?;
                 self.index_in_transaction(namespace, &specs).await
             });
         }
@@ -84,10 +84,13 @@ impl Ddl {
         loop {
             let route = self.load_existing(namespace).await?;
             let entry = route.entry();
-            let id = entry.find_index(choice)?.map_or(IndexId::PRIMARY, |index| index.id);
+            let index = entry.find_index(choice)?;
+            let own = [index.map(|it| it.id), index.and_then(|it| Some(it.successor.as_ref()?.id))];
             if let Some(coming) = &entry.coming_shard_key {
                 Box::pin(self.resume_sharding(entry, coming)).await?;
-            } else if let Some(build) = entry.builds().iter().find(|build| build.contains(&id)) {
+            } else if let Some(build) =
+                entry.builds().iter().find(|build| build.iter().any(|&id| own.contains(&Some(id))))
+            {
                 self.finish_build(entry, build).await?.ok();
             } else {
                 return Ok(route);
@@ -125,8 +128,14 @@ impl Ddl {
         specs.iter().filter(|_| !self.is_tool()).try_for_each(|spec| IndexSpec::check_may_expire(trusted(spec)))
     }
 
+    /// Each with the latest keys that every member can make.
+    async fn new_indexes(&self, specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
+        let (specs, is_open) = (parse_all(specs)?, self.is_open(VersionGate::RENEWED_INDEXES).await?);
+        specs.into_iter().map(|spec| spec.with_latest_keys(is_open)).collect()
+    }
+
     pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
-        let specs = new_indexes(specs)?;
+        let specs = self.new_indexes(specs).await?;
         let (mut created_collection, mut has_given_way) = (false, false);
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
@@ -249,9 +258,4 @@ fn parse_all(specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
     }
     let meter = waybill_document::WorkMeter::start();
     specs.iter().map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec)))).collect()
-}
-
-/// Parses the specifications of indexes that are yet to be built, and gives each the latest keys.
-fn new_indexes(specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
-    parse_all(specs)?.into_iter().map(IndexSpec::with_latest_keys).collect()
 }

@@ -27,6 +27,7 @@ mod provisional;
 mod quota;
 mod ranges;
 mod rename;
+mod renewal;
 mod repair;
 mod tickets;
 mod unique;

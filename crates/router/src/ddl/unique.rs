@@ -38,6 +38,9 @@ impl Ddl {
                 self.tell_rules(entry).await?;
                 return self.drop_spares(entry, index.id).await.map(|()| false);
             }
+            if !self.ready_for_uniqueness(entry, choice).await? {
+                continue;
+            }
             let next = entry.begin_conversion(index)?;
             if !entry.moves.running.is_empty() && !std::mem::replace(&mut has_given_way, true) {
                 Box::pin(self.give_way_to_moves(entry)).await?;

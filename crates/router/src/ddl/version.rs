@@ -22,11 +22,12 @@ const LINK_WAIT: Duration = Duration::from_secs(5);
 const LINK_PAUSE: Duration = Duration::from_millis(20);
 
 impl Operation {
-    /// `finalizeUpgrade`.
-    pub async fn finalize_upgrade(&mut self, version: u64) -> Result<()> {
+    /// `finalizeUpgrade`. False if indexes of an earlier release are still being built again.
+    pub async fn finalize_upgrade(&mut self, version: u64) -> Result<bool> {
         perform!(self, async {
             Ddl::of(&self.worker).finalize(version).await?;
-            self.worker.recovery().note_that_untold_groups_are_listed().await
+            self.worker.recovery().note_that_untold_groups_are_listed().await?;
+            Ddl::of(&self.worker).renew_outdated_indexes().await
         })
     }
 

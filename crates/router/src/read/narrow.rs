@@ -73,6 +73,7 @@ impl Narrowing {
         let usable = route.global_indexes().iter().filter(|global| {
             matches!(global.phase, Phase::Ready(from) if from <= time.floor() || !Rule::ReadyFromFill.holds())
                 && !global.spec.is_hidden()
+                && !global.spec.has_doubtful_entries()
         });
         let usable: Vec<_> = usable.collect();
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));

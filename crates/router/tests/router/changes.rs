@@ -21,7 +21,7 @@ const BALANCER_PERIOD: Duration = Duration::from_millis(500);
 
 /// Pauses the first router after each number of round trips in turn, until its change has had time to finish.
 /// `meanwhile` uses the others, and what it returns goes to `check` with the change's outcome.
-fn pause_at_every_step<T: 'static, U>(
+pub(crate) fn pause_at_every_step<T: 'static, U>(
     set_up: impl Fn() -> Cluster,
     change: impl AsyncFnOnce(&mut Operation) -> Result<T> + Clone + 'static,
     meanwhile: impl Fn(&mut Cluster) -> U,
@@ -44,7 +44,7 @@ fn pause_at_every_step<T: 'static, U>(
 }
 
 /// As that, but kills the second router, so that any balancer lives on.
-fn die_at_every_step<T: 'static>(
+pub(crate) fn die_at_every_step<T: 'static>(
     set_up: impl Fn() -> Cluster,
     change: impl AsyncFnOnce(&mut Operation) -> Result<T> + Clone + 'static,
     check: impl Fn(&mut Cluster),
@@ -62,7 +62,7 @@ fn die_at_every_step<T: 'static>(
     }
 }
 
-fn on<T: 'static>(
+pub(crate) fn on<T: 'static>(
     cluster: &mut Cluster,
     router: usize,
     work: impl AsyncFnOnce(&mut Operation) -> Result<T> + 'static,
@@ -70,7 +70,12 @@ fn on<T: 'static>(
     cluster.run(router, async |client| work(&mut client.begin().await?).await).map_err(|error| error.cause.code)
 }
 
-fn put(cluster: &mut Cluster, router: usize, namespace: &'static str, document: RawDocumentBuf) -> Result<(), Code> {
+pub(crate) fn put(
+    cluster: &mut Cluster,
+    router: usize,
+    namespace: &'static str,
+    document: RawDocumentBuf,
+) -> Result<(), Code> {
     let write =
         async move |it: &mut Operation| Ok(it.write(namespace, vec![insert(document)], true).await?.remove(0).result?);
     on(cluster, router, write).map(drop)

@@ -69,6 +69,8 @@ pub(crate) struct Cluster {
     pub(crate) reaches_catalog: bool,
     /// The most that any router has asked of the query engine without giving its thread back.
     pub(crate) unbroken_work: usize,
+    /// What every member reports. A cluster whose first group is added with an older one is not finalised.
+    pub(crate) members_format: u32,
 }
 
 struct Group {
@@ -125,6 +127,7 @@ impl Cluster {
             requests: Vec::new(),
             reaches_catalog: false,
             unbroken_work: 0,
+            members_format: NEWEST_FORMAT,
         };
         cluster.start_group(GroupId::CATALOG);
         for seed in 0..3 {
@@ -456,7 +459,7 @@ impl Cluster {
             let group = self.groups.get_mut(&to).unwrap();
             let (now, leadership) = (group.local(self.now), group.leadership());
             if let RouterMessage::Inspect { id, .. } = message {
-                let format = i64::from(NEWEST_FORMAT);
+                let format = i64::from(self.members_format);
                 let report =
                     bson::rawdoc! { "required_format": format, "newest_format": format, "routers_format": format };
                 worker.handle_message(

@@ -48,7 +48,7 @@ fn is_check(step: &Transfer) -> bool {
 
 fn finalize(cluster: &mut Cluster) -> Result<(), Code> {
     let finalize = async |it: Client| it.begin().await?.finalize_upgrade(NEWEST_FORMAT.into()).await;
-    cluster.run(0, finalize).map_err(|it| it.cause.code)
+    cluster.run(0, finalize).map(drop).map_err(|it| it.cause.code)
 }
 
 fn copies_in_donor(cluster: &mut Cluster) -> u64 {

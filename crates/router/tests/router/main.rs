@@ -53,6 +53,7 @@ mod precommitted;
 mod reads;
 mod receipts;
 mod renames;
+mod renewals;
 mod replays;
 mod reruns;
 mod reservations;

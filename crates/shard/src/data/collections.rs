@@ -150,7 +150,7 @@ impl CollectionState {
         for index in &mut state.indexes {
             let row = store.get(Table::Records, &keys::index_contents(state.definition.id, index.id))?;
             index.contents = row.as_deref().map(decode_row).transpose()?.map(Arc::new);
-            if index.spec.is_geospatial()
+            if index.may_be_promoted()
                 && let Some(row) = store.get(Table::Records, &keys::index_promotion(state.definition.id, index.id))?
             {
                 index.promoted_at = decode_row(&row)?;

@@ -109,7 +109,10 @@ impl Search {
         time: Timestamp,
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
-        let filter = Filter::parse(trusted(&query.filter))?.into();
+        let filter: Arc<_> = Filter::parse(trusted(&query.filter))?.into();
+        if let Some(query) = collection.around_doubtful_index(query, &filter, time)? {
+            return Self::new(collection, &query, yields, time, bookmark);
+        }
         let filter = collection.complete(filter, &query.filter, time, bookmark.is_some())?;
         if let (None, None, None, true) = (&query.sort, &query.hint, bookmark, filter.is_plain())
             && collection.orphan_ranges.twinned.is_empty()

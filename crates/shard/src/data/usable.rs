@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use bson::RawBsonRef;
-use waybill_document::{Cap, Code, Error, Filter, UNLISTED_INDEXES, field, trusted};
-use waybill_protocol::Timestamp;
+use bson::{RawArrayBuf, RawBsonRef, cstr};
+use waybill_document::{Cap, Code, Error, Filter, KeyPattern, UNLISTED_INDEXES, field, trusted};
+use waybill_protocol::{Query, Timestamp};
 
 use crate::data::collections::{Build, CollectionState, Index};
 
@@ -30,7 +30,40 @@ impl CollectionState {
         let names_listed = |hint: RawBsonRef| {
             hint.as_str() != Some(Cap::INDEX) && hint.as_document().is_none_or(|pattern| !pattern.is_empty())
         };
-        !(index.spec.is_hidden() || hint.is_some_and(names_listed) && !filter.is_for_stored() && is_own())
+        let is_withheld = || hint.is_some_and(names_listed) && is_own() || index.spec.has_doubtful_entries();
+        !index.spec.is_hidden() && (filter.is_for_stored() || !is_withheld())
+    }
+
+    /// If the query hints a partial index with doubtful entries: one that finds, without that, what the index should hold.
+    /// Its successor stands in only at later times, so all of a search's pages agree.
+    pub(super) fn around_doubtful_index(
+        &self,
+        query: &Query,
+        filter: &Filter,
+        time: Timestamp,
+    ) -> Result<Option<Query>, Error> {
+        let Some(options) = query.hint.as_deref().map(trusted).filter(|_| !filter.is_for_stored()) else {
+            return Ok(None);
+        };
+        let is_named = |index: &Index| match field(options, "hint") {
+            Some(RawBsonRef::Document(key)) => KeyPattern::of_index(key).is_ok_and(|key| key == *index.spec.pattern()),
+            name => name == Some(index.spec.name().into()),
+        };
+        let is_avoided = |index: &&Index| {
+            index.spec.tests_places()
+                && !index.spec.is_hidden()
+                && (index.spec.has_doubtful_entries() || time < index.promoted_at)
+                && is_named(index)
+        };
+        let Some(index) = self.indexes.iter().find(is_avoided) else { return Ok(None) };
+        if options.iter().count() > 1 || index.spec.collation() != filter.collation() {
+            let message =
+                format!("the index {} serves this hint only once the upgrade is finalised", index.spec.name());
+            return Err(Error::new(Code::IllegalOperation, message));
+        }
+        let mut narrowed = trusted(&query.filter).to_owned();
+        narrowed.append(cstr!("$and"), RawArrayBuf::from_iter(index.spec.partial_filter()));
+        Ok(Some(Query { filter: narrowed.into_bytes().into(), sort: query.sort.clone(), hint: None }))
     }
 
     /// As `Filter::with_indexes`, for a search at `time`. One that `is_resumed` goes on though its index has been hidden.
@@ -73,13 +106,17 @@ impl CollectionState {
     }
 
     /// Whether a `$geoNear` with no `key` may go by this index of the `next` definition, though it went by another field before.
-    /// The index then serves such a search only from now on.
+    /// The index then serves such a search only from now on. So does a successor that finds other documents than its index did.
     pub(crate) fn promotes(&self, next: &Self, index: &Index) -> bool {
         let is_shown = |state: &Self, id| state.index(id).is_some_and(|it| !it.spec.is_hidden());
         let was_hidden = !is_shown(self, index.id);
         let was_preferred = |it: &Index| it.spec.outranks(&index.spec) || was_hidden && it.spec.is_geospatial();
         let gives_way = |it: &Index| was_preferred(it) && is_shown(self, it.id) && !is_shown(next, it.id);
         let has_stand_in = || self.indexes.iter().any(|it| it.spec.is_geospatial() && is_shown(self, it.id));
+        let is_replaced = |it: &Index| it.spec.name() == index.spec.name() && next.index(it.id).is_none();
+        if index.may_be_promoted() && self.index(index.id).is_some() && self.indexes.iter().any(is_replaced) {
+            return true;
+        }
         index.spec.is_geospatial()
             && self.index(index.id).is_some_and(|held| held.is_ready_at(Timestamp::MAX))
             && (was_hidden && is_shown(next, index.id) && has_stand_in() || self.indexes.iter().any(gives_way))
@@ -87,6 +124,10 @@ impl CollectionState {
 }
 
 impl Index {
+    pub(super) fn may_be_promoted(&self) -> bool {
+        self.spec.is_geospatial() || self.spec.is_text() || self.spec.tests_places()
+    }
+
     /// Whether it serves the same searches at `time` as at the end of time.
     pub(super) fn was_as_now(&self, time: Timestamp) -> bool {
         self.is_ready_at(time) == self.is_ready_at(Timestamp::MAX) && self.promoted_at <= time
@@ -95,7 +136,8 @@ impl Index {
     /// As `ready_as_of`, for giving this filter its meaning.
     fn serves_since(&self, filter: &Filter, time: Timestamp) -> Option<Timestamp> {
         let ready = self.ready_as_of(time)?;
-        Some(if filter.is_keyless() { ready.max(self.promoted_at) } else { ready }).filter(|since| *since <= time)
+        Some(if filter.is_keyless() || self.spec.is_text() { ready.max(self.promoted_at) } else { ready })
+            .filter(|since| *since <= time)
     }
 
     /// When it became ready, if it had by `time`.

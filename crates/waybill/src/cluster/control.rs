@@ -62,7 +62,9 @@ pub(super) fn reload_certificates(target: &Target) -> anyhow::Result<()> {
 }
 
 pub(super) fn finalize(target: &Target) -> anyhow::Result<()> {
-    target.run(doc! { "finalizeUpgrade": i64::from(NEWEST_FORMAT) })?;
+    while target.run(doc! { "finalizeUpgrade": i64::from(NEWEST_FORMAT) })?.get_bool("rebuildingIndexes")? {
+        println!("Indexes that an earlier release made are being built again. That goes on if this is interrupted.");
+    }
     println!("The cluster's version is {NEWEST_FORMAT}. Builds of an older format can no longer join it.");
     Ok(())
 }

@@ -103,11 +103,13 @@ pub(super) async fn cluster_version(call: &mut Call<'_>, operation: &mut Operati
     Ok(())
 }
 
-/// `{finalizeUpgrade: 31}` raises the cluster to that version, which every process must speak. It cannot be undone, and may be repeated.
+/// `{finalizeUpgrade: 31}` raises the cluster to that version, which every process must speak. It cannot be undone. It then rebuilds the indexes that need it: repeat it while it answers `rebuildingIndexes`.
 pub(super) async fn finalize_upgrade(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let version = call.subject()?;
     call.finish_arguments()?;
-    operation.finalize_upgrade(version).await
+    let is_done = operation.finalize_upgrade(version).await?;
+    call.reply.boolean("rebuildingIndexes", !is_done);
+    Ok(())
 }
 
 fn process<'a>(call: &Call<'a>) -> Result<&'a dyn Process, Error> {

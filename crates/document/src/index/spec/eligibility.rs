@@ -36,8 +36,8 @@ impl IndexSpec {
     /// out, even if it has the same document's others.
     fn would_seek_absent_key(&self, condition: &Condition) -> bool {
         let mut absent = Vec::new();
-        self.pattern.fields.iter().for_each(|field| field.append(Value::MISSING, &mut absent));
-        let scan = bounds::Scan::new(&self.pattern.fields, condition, true);
+        self.pattern.listed().iter().for_each(|field| field.append(Value::MISSING, &mut absent));
+        let scan = bounds::Scan::new(self.pattern.listed(), condition, true);
         (scan.listed > 0 || scan.bounded) && scan.ranges.iter().any(|range| range.contains(&absent))
     }
 }

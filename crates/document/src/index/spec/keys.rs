@@ -114,7 +114,8 @@ impl IndexSpec {
                     document.into(),
                     &mut |values| {
                         seen.note_values(document.into(), values.iter().copied().chain([id]));
-                        if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
+                        let is_absent = || values[..self.pattern.listed().len()].iter().all(|it| it.is_missing());
+                        if bytes <= KEY_BYTES_MAX && !(self.sparse && is_absent()) {
                             work::charge(work::ENTRY_WORK);
                             let key = self.key_of(values);
                             bytes += key.len();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocument, RawDocumentBuf};
 use bytes::Bytes;
 
-use super::IndexSpec;
+use super::{IndexSpec, renewal::tests_places};
 use crate::{
     Collation, Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
@@ -16,6 +16,8 @@ use crate::{
 
 /// An option that is stored and never listed.
 const NULL_EXCLUDES_UNDEFINED: &str = "nullExcludesUndefined";
+/// Likewise. Each key ends in its document's position, so equal ones lie in the order of insertion.
+pub(super) const TIES_BY_POSITION: &str = "tiesByPosition";
 
 impl IndexSpec {
     /// From an entry of `createIndexes`.
@@ -32,12 +34,6 @@ impl IndexSpec {
             );
         }
         Ok(index)
-    }
-
-    /// As a new index is built. Only the keys of text and wildcard indexes have changed.
-    pub fn with_latest_keys(self) -> Result<Self> {
-        let latest = if self.reads_other_paths() { KeyVersion::Second } else { KeyVersion::First };
-        self.with_key_version(latest)
     }
 
     /// For an index that has yet to be built.
@@ -69,6 +65,7 @@ impl IndexSpec {
             background,
             expire_after_seconds,
             partial,
+            tests_places: tests_places(spec.get("partialFilterExpression").bytes),
             special,
             collation: Collation::of_options(trusted(bytes))?,
             null_excludes_undefined: false,
@@ -104,6 +101,13 @@ impl IndexSpec {
             InvalidIndexSpecificationOption,
             "The field 'expireAfterSeconds' is not valid for an _id index specification"
         );
+        let ties_by_position = spec.get(TIES_BY_POSITION).is_true();
+        ensure!(
+            !ties_by_position || index.may_tie_by_position(),
+            InvalidIndexSpecificationOption,
+            "The field '{TIES_BY_POSITION}' is not valid for this index"
+        );
+        index.pattern.set_ends_in_position(ties_by_position);
         index.check_kind().map(|()| index)
     }
 
@@ -147,7 +151,7 @@ impl IndexSpec {
             Ok(value.is_true())
         };
         match option {
-            "key" | "ns" | KeyVersion::OPTION => {}
+            "key" | "ns" | KeyVersion::OPTION | TIES_BY_POSITION => {}
             "name" => {
                 let name = value.str().ok_or_else(|| error!(TypeMismatch, "The field 'name' must be a string"))?;
                 ensure!(
@@ -232,11 +236,14 @@ impl IndexSpec {
             spec.field("collation", (&self.collation().to_document()).into());
         }
         self.special.iter().for_each(|special| special.write_options(&mut spec));
-        if !self.is_plain() {
+        if !self.is_plain() || self.key_version != KeyVersion::First {
             self.key_version.write(&mut spec);
         }
         if self.null_excludes_undefined {
             spec.field(NULL_EXCLUDES_UNDEFINED, ValueBuf::from(true).view());
+        }
+        if self.ties_by_position() {
+            spec.field(TIES_BY_POSITION, ValueBuf::from(true).view());
         }
         spec.finish()
     }
@@ -246,7 +253,7 @@ impl IndexSpec {
         let mut listed = Writer::new();
         let shown = Value::from(stored)
             .elements()
-            .filter(|option| ![NULL_EXCLUDES_UNDEFINED, KeyVersion::OPTION].contains(&option.key()));
+            .filter(|option| ![NULL_EXCLUDES_UNDEFINED, TIES_BY_POSITION, KeyVersion::OPTION].contains(&option.key()));
         shown.for_each(|option| listed.raw(option.raw));
         listed.finish()
     }
