@@ -126,6 +126,8 @@ UNREADABLE = [
     ("tariffs.tsv", "crates\tweight\n" + "1.200\t1\n" * 120 + "1\t1,5\n", "thousands"),
     ("tariffs.tsv", "sku\tweight\nA\t1,5\nB\t2,25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1,500\n", "--decimal-mark"),
+    ("tariffs.tsv", "sku\tweight\nA\t1,500.25\n", "--decimal-mark"),
+    ("tariffs.tsv", "sku\tweight\nA\t1\u00a0500,25\n", "--decimal-mark"),
     ("tariffs.csv", "sep=;\n" + TABLE.replace(",", ";"), "Excel's sep="),
     ("tariffs.csv", "sep=,\n" + TABLE, "Excel's sep="),
     ("tariffs.json", '{"_id": 1, "kg": NaN}\n', "JSON has no NaN"),

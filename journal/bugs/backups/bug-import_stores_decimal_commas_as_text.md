@@ -11,3 +11,5 @@
 **Fix.** That applies to an untyped column in which most values so far are numbers, so one such value among notes stays text. `1,200` is a number with either mark, and stops only `--drop`. This replaces the check that looked for a decimal comma and a point before three digits in one file.
 
 **Test.** `test_decimal_commas_are_read_only_as_the_option_says` in `tests/test_import_formats.py`.
+
+**Afterwards,** 90 respellings of one CSV and one JSON file were imported. They showed that a column of `2,250.75` was the same fault, so it stops too. The rest were read as they are written, or refused.

@@ -1,6 +1,6 @@
 //! Numbers with a decimal comma, or with marks between their thousands.
 //!
-//! Invariant: unless `--decimal-mark` says how to read them, a column of numbers is not stored as text for having decimal commas.
+//! Invariant: unless `--decimal-mark` says how to read them, a column of numbers is not stored as text for having commas.
 
 use super::columns::Column;
 
@@ -16,7 +16,9 @@ impl DecimalMark {
     /// The text with a decimal point, and nothing between its thousands. Absent if the other mark is out of place.
     pub(super) fn plain(self, text: &str) -> Option<String> {
         let (decimal, thousands) = if self == Self::Comma { (',', '.') } else { ('.', ',') };
-        let (whole, fraction) = text.split_once(decimal).unwrap_or((text, ""));
+        // Spreadsheets in some languages part thousands with spaces that do not break.
+        let text = text.replace(['\u{a0}', '\u{202f}'], &thousands.to_string());
+        let (whole, fraction) = text.split_once(decimal).unwrap_or((&text, ""));
         let are_digits = |group: &str| group.bytes().all(|it| it.is_ascii_digit());
         let is_grouped = whole.trim_start_matches('-').split_once(thousands).is_none_or(|(first, rest)| {
             (1..=3).contains(&first.len())
@@ -35,8 +37,8 @@ impl DecimalMark {
 
 /// Why a value leaves the table's decimal mark in doubt.
 pub(super) enum Doubt {
-    /// As `1,5`: it is a number only with a decimal comma.
-    DecimalComma(String),
+    /// As `1,5` or `1,200.5`: it is a number with only one of them.
+    OneMark(String),
     /// As `1,200`: it is a number either way.
     EitherMark(String),
 }
@@ -64,12 +66,17 @@ impl NumericColumns {
     pub(super) fn doubts(&self, columns: &[Option<Column>], values: &[String]) -> impl Iterator<Item = Doubt> {
         columns.iter().zip(&self.leads).zip(values).filter_map(|((column, &lead), text)| {
             let column = column.as_ref().filter(|it| it.is_untyped() && lead >= 0)?;
-            let text = Some(text.trim()).filter(|text| text.contains(',') && DecimalMark::Comma.reads(text))?;
+            let text = Some(text.trim()).filter(|text| text.contains(','))?;
+            let marks = [DecimalMark::Comma, DecimalMark::Point].iter().filter(|mark| mark.reads(text)).count();
             let doubt = format!(
-                "the column {} has {text:?}, so a comma may mark decimals and a point thousands: give --decimal-mark comma or point",
+                "the column {} has {text:?}, and a comma or a point may mark decimals or thousands: give --decimal-mark comma or point",
                 column.name()
             );
-            Some(if DecimalMark::Point.reads(text) { Doubt::EitherMark(doubt) } else { Doubt::DecimalComma(doubt) })
+            match marks {
+                0 => None,
+                1 => Some(Doubt::OneMark(doubt)),
+                _ => Some(Doubt::EitherMark(doubt)),
+            }
         })
     }
 }

@@ -125,7 +125,7 @@ impl<'a, R: Read> TableRecords<'a, R> {
         }
         for doubt in self.numeric.doubts(&self.columns, values) {
             match doubt {
-                Doubt::DecimalComma(doubt) => bail!(doubt),
+                Doubt::OneMark(doubt) => bail!(doubt),
                 Doubt::EitherMark(_) if self.has_warned_of_marks => {}
                 Doubt::EitherMark(doubt) => {
                     raise(doubt, self.replaces)?;
