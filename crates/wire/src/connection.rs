@@ -17,6 +17,7 @@ use waybill_router::{CostMeter, CursorId, ReplyMemory};
 use crate::access::Login;
 use crate::activity::{Activity, Tracker};
 use crate::dispatch::{self, Answer};
+use crate::drivers::Driver;
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
@@ -53,6 +54,7 @@ pub(crate) struct Connection {
     /// Only in load-balanced mode.
     pub(crate) pinned: RefCell<Option<Pinned>>,
     pub(crate) monitor: Cell<Option<Monitor>>,
+    pub(crate) driver: Cell<Driver>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
     /// Its command is a change stream's `getMore`, which is meant to wait, and can be resumed on any router.
@@ -71,6 +73,7 @@ pub struct Detached {
     login: RefCell<Login>,
     pinned: RefCell<Option<Pinned>>,
     monitor: Cell<Option<Monitor>>,
+    driver: Cell<Driver>,
     last_reply_id: Cell<i32>,
 }
 
@@ -102,6 +105,7 @@ impl Connection {
             login,
             pinned: RefCell::default(),
             monitor: Cell::default(),
+            driver: Cell::default(),
             is_working,
             is_watching: Cell::default(),
             inbox,
@@ -121,6 +125,7 @@ impl Connection {
             login,
             pinned,
             monitor,
+            driver,
             last_reply_id,
             host: _,
             id: _,
@@ -134,13 +139,33 @@ impl Connection {
             inbox: _,
             owes_reply: _,
         } = self;
-        Detached { serial, address, activity: tracker.activity, time_shown, login, pinned, monitor, last_reply_id }
+        Detached {
+            serial,
+            address,
+            activity: tracker.activity,
+            time_shown,
+            login,
+            pinned,
+            monitor,
+            driver,
+            last_reply_id,
+        }
     }
 
     pub(crate) fn attach(host: Rc<Host>, id: ConnectionId, detached: Detached) -> Self {
-        let Detached { serial, address, activity, time_shown, login, pinned, monitor, last_reply_id } = detached;
+        let Detached { serial, address, activity, time_shown, login, pinned, monitor, driver, last_reply_id } =
+            detached;
         let tracker = Tracker::of(activity);
-        Self { tracker, time_shown, login, pinned, monitor, last_reply_id, ..Self::new(host, id, serial, address) }
+        Self {
+            tracker,
+            time_shown,
+            login,
+            pinned,
+            monitor,
+            driver,
+            last_reply_id,
+            ..Self::new(host, id, serial, address)
+        }
     }
 
     /// Whether there is room for more.

@@ -10,16 +10,22 @@
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use bson::{RawBsonRef, RawDocument};
+use bson::RawDocument;
 use waybill_document::{Code, Error};
 use waybill_router::{Advice, Mode};
 
 use crate::call::Call;
 use crate::commands::{Command, Kind};
+use crate::drivers::{Driver, Role};
 use crate::frontend::{Frontend, Service};
 
 /// Drivers smooth their timings, with a new one counting for a fifth or a tenth.
 const SLOW_HELLO: Duration = Duration::from_millis(500);
+/// A driver that polls may never see a router go, and then keeps its slow timing. So each router of a rolling restart is slower
+/// by that much again, up to this many times in all. Any more would outlast the drain.
+const SLOWNESS_MAX: u8 = 3;
+/// Once a connection has been timed as slow, this fraction keeps its average where it is. More would have to be outdone in its turn.
+const REMINDER_DIVISOR: u32 = 5;
 /// A connection's first is all that a new driver goes by. So it may be for one that had lost its connection for timings,
 /// and it then counts for a fifth.
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
@@ -41,6 +47,7 @@ pub enum Leaving {
 #[derive(Default)]
 pub(crate) struct LeavingFlag {
     stage: AtomicU8,
+    earlier_drains: AtomicU8,
     /// A command has been held, so some client knows no other router.
     has_held: AtomicBool,
 }
@@ -48,6 +55,11 @@ pub(crate) struct LeavingFlag {
 impl Service {
     pub fn leave(&self, stage: Leaving) {
         self.0.leaving.stage.store(stage as u8, Relaxed);
+    }
+
+    /// How many routers have left just before this one.
+    pub fn note_earlier_drains(&self, count: u32) {
+        self.0.leaving.earlier_drains.store(count.min(u32::from(SLOWNESS_MAX) - 1) as u8, Relaxed);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -71,7 +83,7 @@ impl Frontend {
     /// Whether some driver may still be choosing this router, which has been steering for so long.
     pub fn has_unsteered_driver(&self, steered_for: Duration) -> bool {
         self.connections.values().filter_map(|(it, _)| it.monitor.get()).any(|monitor| match monitor {
-            Monitor::Polling { is_steered } => !is_steered,
+            Monitor::Polling { is_steered, .. } => !is_steered,
             Monitor::Streaming { heartbeat } => steered_for < heartbeat.saturating_mul(2).saturating_add(SLOW_HELLO),
         })
     }
@@ -82,11 +94,11 @@ impl Frontend {
 pub(crate) enum Monitor {
     Polling {
         is_steered: bool,
+        /// It has had a whole `SLOW_HELLO`, which its first never is.
+        was_slowed: bool,
     },
     /// Its driver times the router on another connection. It may take one heartbeat to find that closed, and one to open it.
-    Streaming {
-        heartbeat: Duration,
-    },
+    Streaming { heartbeat: Duration },
 }
 
 impl Call<'_> {
@@ -105,16 +117,18 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     let first_delay = client.map(|client| first_hello_delay(call, client));
     let monitor = &call.connection.monitor;
     if let Some(delay) = first_delay {
-        monitor.set((!delay.is_zero()).then_some(Monitor::Polling { is_steered: false }));
+        monitor.set((!delay.is_zero()).then_some(Monitor::Polling { is_steered: false, was_slowed: false }));
     }
     if !call.router_is(Leaving::Steering) {
         return;
     }
     // A monitor's long wait is not timed.
     if !call.streams {
-        call.worker().sleep(first_delay.unwrap_or(SLOW_HELLO)).await;
+        let slow = SLOW_HELLO * (1 + u32::from(call.connection.host.shared.leaving.earlier_drains.load(Relaxed)));
+        let was_slowed = matches!(monitor.get(), Some(Monitor::Polling { was_slowed: true, .. }));
+        call.worker().sleep(first_delay.unwrap_or(if was_slowed { slow / REMINDER_DIVISOR } else { slow })).await;
         if let Some(Monitor::Polling { .. }) = monitor.get() {
-            monitor.set(Some(Monitor::Polling { is_steered: true }));
+            monitor.set(Some(Monitor::Polling { is_steered: true, was_slowed: first_delay.is_none() }));
         }
     }
     if call.router_is(Leaving::Closed) {
@@ -125,20 +139,15 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
 /// Zero if it cannot be the monitor's of a driver with a choice of routers.
 fn first_hello_delay(call: &Call<'_>, client: &RawDocument) -> Duration {
     let config = call.worker().router().config();
-    let hello = waybill_document::trusted(&call.message.body);
-    let has = |field| hello.get(field).is_ok_and(|value| value.is_some_and(|it| it != RawBsonRef::Boolean(false)));
-    let driver = client.get_document("driver").and_then(|driver| driver.get_str("name")).unwrap_or_default();
-    // No monitor logs in, and PyMongo's offer no compression.
-    let is_pymongo = driver.starts_with("PyMongo");
-    let is_pooled = has("speculativeAuthenticate") || has("saslSupportedMechs") || is_pymongo && has("compression");
-    if is_pooled || has("loadBalanced") || config.replica_set.is_some() {
+    let role = Role::of(call, client);
+    if role == Role::Pooled || config.replica_set.is_some() {
         Duration::ZERO
-    } else if is_pymongo || call.connection.enforces_access() {
+    } else if role == Role::Monitor {
         SLOW_FIRST_HELLO
     } else if call.connection.host.shared.leaving.has_held.load(Relaxed) {
         // Each command that is held makes a pool grow, and those that still wait for a connection fail with it.
         Duration::ZERO
-    } else if driver.starts_with("nodejs") {
+    } else if Driver::of(client) == Driver::Node {
         SLOW_FIRST_HELLO_OF_NODE
     } else {
         SLOW_FIRST_HELLO

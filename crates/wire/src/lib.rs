@@ -13,6 +13,7 @@ mod commands;
 mod compression;
 mod connection;
 mod dispatch;
+mod drivers;
 mod fail_point;
 mod finished;
 mod frame;

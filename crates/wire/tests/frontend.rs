@@ -281,6 +281,64 @@ fn a_router_that_is_cut_off_rids_itself_of_load_balanced_clients() {
 }
 
 #[test]
+fn each_router_of_a_rolling_restart_seems_slower_than_the_last_but_only_once() {
+    for (earlier_drains, millis) in [(0, 500), (1, 1000), (20, 1500)] {
+        let service = Service::default();
+        let mut rig = Rig::of(&service);
+        rig.command(&handshake("nodejs", &rawdoc! {}));
+        service.note_earlier_drains(earlier_drains);
+        service.leave(Leaving::Steering);
+        for millis in [millis, millis / 5] {
+            assert!(rig.send(message(0, &rawdoc! { "hello": 1, "$db": "admin" })));
+            assert!(rig.run_for(Duration::from_millis(millis - 20)).is_empty(), "{earlier_drains}, {millis}");
+            assert_eq!(rig.run_for(Duration::from_millis(40)).len(), 1, "{earlier_drains}, {millis}");
+        }
+    }
+}
+
+#[test]
+fn a_router_that_is_cut_off_holds_a_handshake_that_a_command_may_be_waiting_for() {
+    for (driver, is_held, is_closed) in [
+        ("PyMongo", false, false),
+        ("waybill-bench", false, false),
+        ("nodejs", true, false),
+        ("mongo-java-driver|sync", true, true),
+    ] {
+        let mut rig = Rig::new();
+        while !rig.worker.is_cut_off() {
+            rig.run_for(Duration::from_millis(250));
+        }
+        assert!(rig.send(message(0, &handshake(driver, &rawdoc! {}))));
+        let early = rig.run_for(Duration::from_secs(4)).pop();
+        assert_eq!(early.is_none(), is_held, "{driver}");
+        match early.unwrap_or_else(|| rig.next_effect()) {
+            Effect::Close { .. } => assert!(is_closed, "{driver}"),
+            reply => {
+                assert!(!is_closed && document(&reply).get_str("codeName").unwrap() == "HostUnreachable", "{driver}")
+            }
+        }
+    }
+}
+
+#[test]
+fn only_nodes_driver_is_told_to_rerun_a_transaction_that_could_not_be_claimed() {
+    for driver in ["nodejs|Mongoose", "PyMongo"] {
+        let mut rig = Rig::new();
+        rig.command(&handshake(driver, &rawdoc! {}));
+        let lsid = rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) };
+        let first = rawdoc! {
+            "find": "c", "lsid": lsid, "txnNumber": 1_i64, "autocommit": false, "startTransaction": true, "$db": "d",
+        };
+        assert!(rig.send(message(0, &first)));
+        let label = match rig.next_effect() {
+            Effect::Close { .. } => None,
+            reply => Some(document(&reply).get_array("errorLabels").unwrap().get_str(0).unwrap().to_owned()),
+        };
+        assert_eq!(label.as_deref(), (driver != "PyMongo").then_some("TransientTransactionError"));
+    }
+}
+
+#[test]
 fn a_change_stream_that_cannot_open_in_an_outage_is_resumable() {
     for (stage, is_resumable) in [(rawdoc! { "$changeStream": {} }, true), (rawdoc! { "$match": {} }, false)] {
         let mut rig = Rig::new();

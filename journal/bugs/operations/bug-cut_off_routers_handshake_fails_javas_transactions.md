@@ -1,6 +1,6 @@
 # A cut-off router's handshake fails Java's transactions
 
-*2027-01-09 · operations · open*
+*2027-01-09 · operations · fixed*
 
 **Found by** the independent check of clients, 2027-01-09. 0.3.0 has it too.
 
@@ -10,4 +10,6 @@
 
 **Not attempted.** Answering a pooled connection's `hello` needs the router to tell it from a monitor's, and behind a load balancer that failure is what moves the client on. Nothing has run on such a connection, so it is safe to run the work again.
 
-**Test.** The script, whose verdict depends on timing.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

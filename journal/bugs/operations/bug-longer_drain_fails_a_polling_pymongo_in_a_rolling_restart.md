@@ -1,6 +1,6 @@
 # A longer drain fails a polling PyMongo in a rolling restart
 
-*2027-01-09 · operations · open*
+*2027-01-09 · operations · fixed*
 
 **Found by** the independent check of the fixes to drains, 2027-01-09. 0.3.0 passes its script.
 
@@ -12,4 +12,6 @@
 
 **Left to try.** Delay a connection's later slow `hello`s by only 100 ms, which keeps its average there.
 
-**Test.** The script, whose verdict depends on timing.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

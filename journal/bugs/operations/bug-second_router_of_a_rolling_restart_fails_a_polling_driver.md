@@ -2,7 +2,7 @@
 
 *2027-01-09 · operations · fixed*
 
-**Found by** an independent check of clients, 2027-01-09. Release 0.3.0 has it too. It is still open.
+**Found by** an independent check of clients, 2027-01-09. Release 0.3.0 has it too.
 
 **How it shows.** With `serverMonitoringMode=poll`, the driver goes on choosing the second router until that closes. Commands that it does not retry then fail with 91.
 
@@ -15,4 +15,6 @@
 - *Failing a new router's first handshakes.* Without logins, a monitor's cannot be told from a pool's.
 - *Keeping each router down for over one heartbeat.* A poll then fails, which by the cause should be enough. It leaves the cluster a router short for that long, and only `cluster restart` could see to it. This is the one to try first.
 
-**Test.** The script, as an expected failure.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

@@ -1,6 +1,6 @@
 # A short outage ends a stream behind a load balancer
 
-*2027-01-09 · queries · open*
+*2027-01-09 · queries · fixed*
 
 **Found by** the independent check of clients, 2027-01-09. 0.3.0 does not have it.
 
@@ -13,4 +13,6 @@
 **Left for load balancers.** Such a driver resumes on a new connection, whose `hello` the cut-off router fails, so that the balancer picks another. A router cannot tell whether there is one.
 Holding the `getMore` instead would bring back `cut_off_router_holds_a_stream_for_its_whole_wait`, and delay every real failover. That was not built.
 
-**Test.** The script, which now shows only the load-balanced case. The polling case has `test_a_polling_drivers_stream_outlasts_a_pause_of_every_node`.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

@@ -1,6 +1,6 @@
 # A short outage ends a polling driver's stream among four routers
 
-*2027-01-09 · queries · open*
+*2027-01-09 · queries · fixed*
 
 **Found by** the independent check of the fix to resumptions, 2027-01-09. 0.3.0 does not have it.
 
@@ -10,4 +10,6 @@
 
 **Not attempted.** It needs what [Java's transactions](../operations/bug-cut_off_routers_handshake_fails_javas_transactions.md) need: a cut-off router that answers a pooled connection's handshake, and fails only a monitor's.
 
-**Test.** The script, whose verdict depends on timing.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

@@ -2,7 +2,7 @@
 
 *2027-01-09 · transactions · fixed*
 
-**Open. Found by** an independent check of drivers, 2027-01-09. Release 0.3.0 has it too.
+**Found by** an independent check of drivers, 2027-01-09. Release 0.3.0 has it too.
 
 **How it showed.** After a pause of four seconds in all the nodes, `withTransaction` gave up with a `MongoNetworkError` that had no label.
 
@@ -16,4 +16,6 @@
 | Refuse with `ShutdownInProgress`, as a stopping router does | It covers only new work, and not the statements that are already waiting for their claims |
 | Hold the statement until the claim replicas answer | A router that stays cut off would keep its clients from one that is well |
 
-**Test.** The script of this name, which is expected to show it.
+**The fix** came later, and has [its own page](../../decisions/drivers-through-cuts-and-restarts.md).
+
+**Tests.** The script, and `frontend.rs` (wire).

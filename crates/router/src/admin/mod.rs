@@ -6,6 +6,7 @@
 mod bulletin;
 mod deletions;
 mod directives;
+mod drains;
 mod expiry;
 mod figures;
 mod inspect;

@@ -18,6 +18,7 @@ const CLOSING: Duration = Duration::from_secs(2);
 const CLOSING_QUIET: Duration = Duration::from_millis(5);
 /// Time to refuse those commands. A transaction's first must claim its number before it can be told to run again.
 const REFUSING: Duration = Duration::from_secs(1);
+const COUNT_WAIT: Duration = Duration::from_millis(200);
 const DEREGISTER_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Drain {
@@ -32,6 +33,7 @@ impl Drain {
         let began = Instant::now();
         let end = began + limit;
         tracing::info!("draining clients for up to {limit:?}; SIGINT, or a second signal, stops at once");
+        self.service.note_earlier_drains(self.count());
         self.service.leave(Leaving::Steering);
         let is_needed = || self.has_pinned_work() || self.has_unsteered_driver(began.elapsed());
         self.await_quiet(end - CLOSING.min(limit / 2), QUIET, is_needed);
@@ -47,6 +49,13 @@ impl Drain {
 
         self.service.leave(Leaving::Closed);
         self.await_quiet(Instant::now() + REFUSING.min(limit), 2 * CHECK_EVERY, || false);
+    }
+
+    /// How many routers have stopped just before this one, or none if the catalog is silent.
+    fn count(&self) -> u32 {
+        let worker = self.workers.started().first().filter(|_| self.workers.connections.get() > 0);
+        let task = async |worker: Worker| worker.count_drain().await.ok();
+        worker.and_then(|worker| run_task(worker, COUNT_WAIT, task)?).unwrap_or(0)
     }
 
     /// Tells the catalog what only this router knows, so that the loss of a group need not leave outcomes unknown.

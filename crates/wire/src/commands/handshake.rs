@@ -5,10 +5,11 @@ use std::time::Duration;
 use bson::oid::ObjectId;
 use bson::{RawDocument, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
-use waybill_router::Result;
+use waybill_router::{Advice, Result};
 
 use crate::call::{BATCH_WRITES_MAX, Call};
 use crate::compression::Compressor;
+use crate::drivers::{Driver, Role};
 use crate::frame::MESSAGE_BYTES_MAX;
 use crate::leaving::{self, Leaving};
 use crate::writer::Writer;
@@ -19,6 +20,9 @@ const WIRE_VERSION_MAX: i32 = 25;
 /// Keeps a client that asks for no wait from making its stream spin.
 const STREAM_PAUSE_MIN: Duration = Duration::from_millis(50);
 const LEAVING_PAUSE_MS: u64 = 200;
+/// Half of the shortest time that a stock driver gives a handshake.
+const CUT_OFF_PATIENCE: Duration = Duration::from_secs(5);
+const CUT_OFF_PAUSE: Duration = Duration::from_millis(20);
 
 /// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
@@ -30,6 +34,10 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     let mut process_id = [0; 12];
     process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());
     let process_id = ObjectId::from_bytes(process_id);
+    if let Some(client) = client {
+        call.connection.driver.set(Driver::of(client));
+        outwait_cut(call, client).await?;
+    }
     await_change(call, process_id).await?;
     leaving::steer(call, client).await;
 
@@ -67,6 +75,24 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
         call.reply.array("compression", compressors, Writer::string);
     }
     if call.is_repeat { Ok(()) } else { Box::pin(super::login::greet(call)).await }
+}
+
+/// A command may be waiting for this connection, and its driver spends that command's one retry, or gives it up, if the handshake
+/// fails. Every other router may be as cut off as this one, so it first gives the nodes a while to return. A monitor that waits
+/// here leaves the router unchosen meanwhile.
+async fn outwait_cut(call: &Call<'_>, client: &RawDocument) -> Result<()> {
+    let (worker, driver) = (call.worker(), Driver::of(client));
+    // Waybill's tools try one router after another, and ask even a cut-off one for the cluster's status.
+    if driver == Driver::Own || Role::of(call, client) == Role::Monitor {
+        return Ok(());
+    }
+    let give_up_at = worker.now().instant + CUT_OFF_PATIENCE;
+    while worker.is_cut_off() && worker.now().instant < give_up_at {
+        worker.sleep(CUT_OFF_PAUSE).await;
+    }
+    // Java's runs a transaction again after a closed connection, and not after an error. No label would be true of every command.
+    let advice = if driver == Driver::Java { Advice::HangUp } else { Advice::None };
+    worker.stay_in_touch(Duration::ZERO).await.map_err(|error| waybill_router::Error { advice, ..error })
 }
 
 /// Holds a monitor's request for as long as it allows. A router's description never changes while it runs, so only a
