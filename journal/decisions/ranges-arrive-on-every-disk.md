@@ -23,14 +23,19 @@ The operator accepts the loss with the command that accepts a lost group, and th
 
 ## What the prototype had wrong
 
+A test found the stuck rename. The rest came from reading.
+
 | Its guess | What was wrong | Now |
 |---|---|---|
 | A raised `placed_at` means acceptance | Trimming the list of moves raises it too, so a range was served as empty once its move had been trimmed | Acceptance has its own row. A list that may have been trimmed proves nothing |
 | To refuse the new definition is enough | The group went on serving the old one, so a stale route could write to keys that had since left | The old one is fenced, in a form that format 31 can read |
 | The note is on all disks once they have all that was majority-committed when it was staged | The note itself was not yet among that | The wait begins with the second request |
+| A recipient that is asked for the note has the first pass | It may have gone back to an image since the last batch | Routers hold that request until the group is reconciled, which calls the move off |
 | Each request may wait for the members afresh | A member that is always a second behind would never do | The time of the note is remembered |
 | A move with no note counts as whole before format 31's gate | Half a copy would be served | It is refused, unless this primary saw the move from its start. Acceptance keeps what is there |
 | Only that collection fails | Writing off a global index failed the group's reconciliation, and a stuck rename failed every listing of the catalog, and so the acceptance | Both go on. The rename is refused, or called off |
+
+On a real cluster, `restore --lost-group` then refused to bar the repeats of its writes, because the group had no successor. It now goes by the count of losses.
 
 ## The upgrade
 

@@ -210,12 +210,15 @@ fn an_acceptance_whose_router_dies_serves_no_range_that_is_not_on_record() {
 fn a_stale_route_does_not_reach_keys_that_a_refusing_group_gave_away() {
     let mut cluster = Cluster::new(3).with_pallets();
     assert_eq!(ids(&mut cluster, 2, rawdoc! { "site": 1 }), [1]);
+    // It would load the route again if it took part in the reconciliation.
+    cluster.paused = Some(2);
     forgetting(&mut cluster, G1, |cluster| {
         move_site(cluster, 1, "g2");
         move_site(cluster, 0, "g1");
     });
     cluster.pass(500);
     cluster.elect(G1);
+    cluster.paused = None;
     cluster.run(2, async |it| it.write(add(1, 5)).await).unwrap();
     cluster.accept_loss("g1").unwrap();
     assert_eq!(ids(&mut cluster, 1, rawdoc! { "count": 5 }), [1]);
