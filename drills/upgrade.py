@@ -209,8 +209,20 @@ class Upgrade:
 
     def add_group(self) -> None:
         say("a group is added, first with the old build")
+        # On an empty directory the old build requires the format before its own, so it takes no link from a new router.
+        self.require_refusal("no primary answered", self.old, "add-group")
+        added = [node for node in self.nodes() if node.group not in self.groups]
+        for node in added:
+            log = (self.cluster.directory / f"logs/{node.name}.log").read_text()
+            require("finalise one upgrade before the next" in log, f"{node.name} does not say why it is refused")
+        # The new build marks their directories, and then the old one can be asked.
+        for build in self.new, self.old:
+            self.cluster.terminate(*(self.cluster.process(node.name) for node in added))
+            for node in added:
+                self.operate(build, "start", node.name)
+            self.cluster.wait_until_healthy()
         self.require_refusal("does not speak format", self.old, "add-group")
-        self.restart(self.new, [node for node in self.nodes() if node.group not in self.groups])
+        self.restart(self.new, added)
         self.operate(self.new, "add-group")
         require(len({max(formats_of(node)) for node in self.nodes()}) == 1, "the new group has not followed the cluster's version")
 

@@ -251,7 +251,7 @@ impl Archiver<'_> {
         }
         let (began, (time, date)) = (Instant::now(), pick_time(client)?);
         if let Some(previous) = position.previous.as_ref().filter(|previous| time <= previous.time) {
-            // It is a gap if the routers say so. Until the upgrade to format 31 is finalised, they may not.
+            // It is a gap if the routers say so. They may not, of a history that began again under format 30.
             self.changes.copy(client, archive, number, previous, time)?;
             bail!("cluster time has gone back, beneath the archive's last segment");
         }
