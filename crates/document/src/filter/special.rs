@@ -150,7 +150,7 @@ impl Specials {
                         .map_or(Ok(true), |it| it.matches_stored(crate::trusted(document.bytes)))?;
                     is_found.then(|| search.score(document)).transpose()?.map(Into::into)
                 }
-                (Measure::Distance, _, Some(near)) => near.nearest(document)?.map(|it| (it.0 * near.multiplier).into()),
+                (Measure::Distance, _, Some(near)) => near.nearest(document)?.map(|it| it.0.into()),
                 (Measure::Place, _, Some(near)) => near.nearest(document)?.map(|(_, place)| place),
                 _ => None,
             };

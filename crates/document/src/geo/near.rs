@@ -13,8 +13,6 @@ pub(crate) struct Near {
     centre: Centre,
     pub min: f64,
     pub max: f64,
-    /// Only a router of format 30 leaves this to the groups.
-    pub multiplier: f64,
     pub is_of_stage: bool,
     /// Why it cannot run, unless `bind` has found its index.
     pub unindexed: Option<Error>,
@@ -57,8 +55,8 @@ impl Near {
         ensure!(key.is_missing() || key.str().is_some(), TypeMismatch, "$geoNear parameter 'key' must be a string");
         ensure!(key.str() != Some(""), BadValue, "$geoNear parameter 'key' cannot be the empty string");
         let mut near = Self::new(key.str().unwrap_or_default(), point, stage.get("spherical").is_true(), false)?;
-        let Self { min, max, multiplier, .. } = &mut near;
-        for (name, setting) in [("minDistance", min), ("maxDistance", max), ("distanceMultiplier", multiplier)] {
+        let Self { min, max, .. } = &mut near;
+        for (name, setting) in [("minDistance", min), ("maxDistance", max)] {
             *setting = Self::number_in(stage, name)?.unwrap_or(*setting);
         }
         let unindexed = error!(IndexNotFound, "$geoNear requires a 2d or 2dsphere index, but none were found");
@@ -91,7 +89,6 @@ impl Near {
             centre,
             min: 0.0,
             max: if has_max { distance("$maxDistance", point.item(2))? } else { f64::INFINITY },
-            multiplier: 1.0,
             is_of_stage: false,
             unindexed,
         })
