@@ -76,6 +76,7 @@ impl Admin {
                     "Clients passed from one thread to another",
                     self.workers.moves.get(),
                 );
+                page.counter("node_requests", "Messages to nodes, apart from pings", self.workers.node_requests.get());
                 page.gauge("sessions", "Sessions that this router remembers", stats.sessions);
                 page.gauge("open_transactions", "Transactions that have not ended", stats.open_transactions);
                 page.gauge("open_cursors", "Cursors with more to return", stats.open_cursors);

@@ -67,6 +67,8 @@ struct Workers {
     /// Raised by the thread that accepts, and lowered by the one that closes.
     connections: Gauge,
     moves: Counter,
+    /// What the threads have sent to nodes, apart from pings.
+    node_requests: Counter,
     /// See `Burdens`.
     burden_bytes: Arc<AtomicUsize>,
 }
@@ -146,6 +148,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         loads,
         connections: Gauge::default(),
         moves: Counter::default(),
+        node_requests: Counter::default(),
         burden_bytes: Arc::default(),
     };
     for (number, (poll, inbox)) in polls.into_iter().zip(inboxes).enumerate() {
@@ -153,10 +156,10 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
             .with_tls(link_tls.clone());
         let (router, service, loads) = (router.clone(), service.clone(), workers.loads.clone());
         let clients = Clients::new(workers.clone(), number, client_tls.clone(), allowance.clone());
-        let meter = traffic.meter();
+        let (meter, node_requests) = (traffic.meter(), workers.node_requests.clone());
         process::spawn(&format!("worker-{number}"), move || {
             loads.await_start(number);
-            EventLoop::new(&router, &service, clocks, poll, links, inbox, clients).run(meter)
+            EventLoop::new(&router, &service, clocks, poll, links, inbox, clients).run(meter, &node_requests)
         })?;
     }
 
