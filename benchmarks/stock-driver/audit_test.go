@@ -25,13 +25,14 @@ func TestTheAuditFindsDamage(t *testing.T) {
 	check(nil, err)
 	*docs = 100
 	c := newCompany(client.Database(fmt.Sprintf("audited_%d", time.Now().UnixNano())))
+	c.dealOutStock()
 	defer c.db.Drop(ctx)
 	check(nil, c.createCollections(ctx))
 	check(nil, c.load(ctx))
 	session, err := client.StartSession()
 	check(nil, err)
 	for range 100 {
-		check(c.movePallet(mongo.NewSessionContext(ctx, session), 0))
+		check(c.movePallet(mongo.NewSessionContext(ctx, session), 0, &stopwatch{}))
 	}
 
 	add := func(field string, amount int) bson.M { return bson.M{"$inc": bson.M{field: amount}} }

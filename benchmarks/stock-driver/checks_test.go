@@ -26,7 +26,9 @@ func newTestCompany(t *testing.T) *company {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newCompany(client.Database(fmt.Sprintf("checked_%d", time.Now().UnixNano())))
+	c := newCompany(client.Database(fmt.Sprintf("checked_%d", time.Now().UnixNano())))
+	c.dealOutStock()
+	return c
 }
 
 func TestAPageMustBeItsNewestRowsInOrder(t *testing.T) {
@@ -103,13 +105,42 @@ func TestTheBusiestItemIsAsBusyUnderManyGenerators(t *testing.T) {
 func TestMergedPercentilesAreOfAllMoves(t *testing.T) {
 	quick, slow := newReport(1), newReport(1)
 	for range 99 {
-		quick.operation("move").Latencies.add(time.Millisecond)
+		quick.Operations.named("move").Latencies.add(time.Millisecond)
 	}
-	slow.operation("move").Latencies.add(time.Second)
+	slow.Operations.named("move").Latencies.add(time.Second)
 	quick.Timeline[0].Due, slow.Timeline[0].Due, quick.Timeline[0].Ended = 99, 1, 99
 	quick.merge(slow)
 	quick.summarise()
 	if quick.TxnP99Ms > 1.01 || quick.TxnP999Ms < 1000 || quick.TxnP999Ms > 1010 || quick.BacklogMax != 1 {
 		t.Errorf("%+v", quick)
+	}
+}
+
+func TestAStepWeighsTheBusiestItemAsAtFullSize(t *testing.T) {
+	s := newStepReport(step{1, 1})
+	// The busiest item has half of these moves, and its slowest two fifths take a second. At full size those are 0.7%.
+	for i := range 100 {
+		slow := 20 * time.Millisecond
+		if i < 40 {
+			slow = time.Second
+		}
+		s.note(outcome{isBusiestItem: true, phases: phases{onStock: slow}}, slow)
+		s.note(outcome{phases: phases{onPallet: time.Millisecond, committing: 4 * time.Millisecond}}, 5*time.Millisecond)
+	}
+	s.summarise()
+	if math.Round(s.TxnP50Ms) != 5 || math.Round(s.TxnP99Ms) != 20 || s.Others.Median["commit"] != 4 || s.Busiest.Tail["stock"] != 1000 {
+		t.Errorf("%+v, with others %+v and the busiest %+v", s, s.Others, s.Busiest)
+	}
+}
+
+func TestStepsAreReadStrictly(t *testing.T) {
+	var read schedule
+	if err := read.Set("1x5,2.5x10"); err != nil || read.seconds() != 15 || read[read.at(5*time.Second)].Multiple != 2.5 {
+		t.Errorf("%v: %v", read, err)
+	}
+	for _, text := range []string{"", "2", "0x5", "1x0", "1x5s", "1x5x5", "NaNx5"} {
+		if new(schedule).Set(text) == nil {
+			t.Errorf("%q was accepted", text)
+		}
 	}
 }

@@ -50,6 +50,8 @@ type cabinet struct {
 	inBatch int
 	count   atomic.Int64
 	tallies *[papersMax]tally
+	// With --hub, whether each customer's papers are in the hub's group.
+	isAtHub []bool
 }
 
 func newCabinet(collection *mongo.Collection, inBatch int) *cabinet {
@@ -74,11 +76,18 @@ func (c *cabinet) allocate(papers int) int {
 }
 
 // recent picks a paper that exists, with a chance of one over (1,000 + the number of newer ones of all generators).
-func (c *cabinet) recent() int {
+// With --hub, it picks one in the hub's group.
+func (c *cabinet) recent() int { return c.recentWhere(true) }
+
+// recentForMove differs only with --hub, where the moves' pallets alone give that group its share of other moves.
+func (c *cabinet) recentForMove() int { return c.recentWhere(false) }
+
+func (c *cabinet) recentWhere(atHub bool) int {
 	for {
 		count := int(c.count.Load())
 		age := zipf(rand.Float64(), count, 1000/float64(generator.count))
-		if id := generator.firstID() + count - 1 - age; age < count && c.revisions(id).acknowledged.Load() > 0 {
+		id := generator.firstID() + count - 1 - age
+		if age < count && c.revisions(id).acknowledged.Load() > 0 && (c.isAtHub == nil || c.isAtHub[customerOf(id)] == atHub) {
 			return id
 		}
 	}
