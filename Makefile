@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build quick check dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential applications drill bench build-tools dist-tools test-tools bench-tools
+.PHONY: build quick check dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential applications drill bench slice go-tools build-tools dist-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -78,6 +78,9 @@ drill: test-tools build
 bench: bench-tools build
 	@target/benchmarks/venv/bin/python -m benchmarks $(ARGS)
 
+slice: bench-tools build
+	@target/benchmarks/venv/bin/python -m benchmarks.slice $(ARGS)
+
 build-tools:
 	@scripts/install-missing build
 
@@ -89,4 +92,7 @@ test-tools:
 
 bench-tools:
 	@scripts/install-missing bench
-	go build -C benchmarks/stock-driver -o ../../target/benchmarks/ . ./breadth
+	$(MAKE) go-tools
+
+go-tools:
+	go build -C benchmarks/stock-driver -o ../../target/benchmarks/ . ./breadth ./delay

@@ -4,20 +4,19 @@ The chaos drill's delay is meant to jitter and reorder, and has one thread for a
 but keeps packets in order and gives each path a process of its own. A probe measures the real round trip under load.
 """
 
-import collections
 import contextlib
-import multiprocessing
-import os
-import select
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
-from drills.chaos.delay import IPV4, TAP_ADDRESS, tap_device
+from drills.chaos.delay import tap_device
 from drills.cluster import Cluster, Process, between
+from drills.launcher import REPOSITORY
 
+# `make bench-tools` builds it.
+DELAY = REPOSITORY / "target/benchmarks/delay"
 # Each way. Waking up and crossing the device make up the rest of the millisecond.
 HOLD_S = 0.00042
 # Likewise for the quarter of a millisecond within a zone.
@@ -34,31 +33,24 @@ def one_millisecond_apart(cluster: Cluster, with_routers: bool = False, router_h
     with contextlib.ExitStack() as stack:
         rules = []
         for senders, receivers in paths:
-            tap, name = stack.enter_context(tap_device())
-            hold_s = HOLD_S if senders is receivers else router_hold_s
-            line = multiprocessing.get_context("fork").Process(target=_hold_and_return, args=(tap, hold_s), daemon=True)
-            line.start()
-            stack.callback(line.join)
-            stack.callback(line.kill)
+            name, _ = stack.enter_context(delay_line(HOLD_S if senders is receivers else router_hold_s))
             rules += [f'{match} fwd to "{name}"' for match in between(senders, receivers, one_way=True)]
         stack.enter_context(cluster.firewall.rules("netdev", 'ingress device "lo"', rules))
-        yield stack.enter_context(_probing(*cluster.members("g0")[:2]))
-
-
-def _hold_and_return(tap: int, hold_s: float) -> None:
-    Path("/proc/self/timerslack_ns").write_text("1")
-    held: collections.deque[tuple[float, bytes]] = collections.deque()
-    while True:
-        if select.select([tap], [], [], max(0, held[0][0] - time.monotonic()) if held else None)[0]:
-            frame = os.read(tap, 1 << 17)
-            if frame[12:14] == IPV4:
-                held.append((time.monotonic() + hold_s, frame))
-        while held and held[0][0] <= time.monotonic():
-            os.write(tap, TAP_ADDRESS + held.popleft()[1][6:])
+        yield stack.enter_context(probing(*cluster.members("g0")[:2]))
 
 
 @contextlib.contextmanager
-def _probing(here: Process, there: Process) -> Iterator[list[float]]:
+def delay_line(hold_s: float) -> Iterator[tuple[str, int]]:
+    """Yields the name of a device that holds whatever is forwarded to it, and the process that does so."""
+    with tap_device() as (tap, name), subprocess.Popen([DELAY, f"{hold_s:f}s"], stdin=tap) as line:
+        try:
+            yield name, line.pid
+        finally:
+            line.kill()
+
+
+@contextlib.contextmanager
+def probing(here: Process, there: Process) -> Iterator[list[float]]:
     round_trips_ms, stop = [], threading.Event()
 
     def probe() -> None:
