@@ -47,7 +47,6 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A cut-over emptied a collection and said that it was done](backups/bug-cut_over_empties_a_collection_and_says_done.md) | 2027-01-09 | fixed |
 | [A cut-over with a long comparison never ended](backups/bug-cut_over_with_a_long_comparison_never_ends.md) | 2027-01-09 | fixed |
 | [A damaged base refused a restore that an earlier base could give](backups/bug-damaged_base_refuses_a_restore_that_an_earlier_one_could_give.md) | 2027-01-09 | fixed |
-| [A failed `import --drop` empties MongoDB's time series if its options differ](backups/bug-failed_import_drop_empties_a_time_series_with_other_options.md) | 2027-01-09 | fixed |
 | [A failed cut-over left a collection's expiry running](backups/bug-failed_cut_over_leaves_a_collections_expiry_running.md) | 2027-01-09 | fixed |
 | [A failed export looked whole, and replaced a collection with a part](backups/bug-failed_export_through_a_pipe_replaces_a_collection_with_part.md) | 2027-01-09 | fixed |
 | [A failed import's late `$out` emptied a time series in MongoDB](backups/bug-late_overwrite_of_a_failed_import_empties_a_time_series_in_mongodb.md) | 2027-01-09 | fixed |
@@ -120,7 +119,6 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import into an empty collection left out the shard key](backups/bug-import_into_an_empty_collection_drops_the_shard_key_silently.md) | 2027-01-09 | fixed |
 | [An import lost a shard key that was on a compound index](backups/bug-import_loses_the_shard_key_of_its_own_export.md) | 2027-01-09 | fixed |
 | [An import made MongoDB's time series ordinary](backups/bug-import_drop_makes_mongodbs_time_series_ordinary.md) | 2027-01-09 | fixed |
-| [An import or a migration brings back a hashed key's dropped index](backups/bug-import_mistakes_another_index_for_that_of_a_hashed_key.md) | 2027-01-09 | fixed |
 | [An import read a point between thousands as a decimal one](backups/bug-import_reads_a_thousands_point_as_a_decimal_one.md) | 2027-01-09 | fixed |
 | [An import refused its own export of MongoDB's time series](backups/bug-import_refuses_its_own_export_of_mongodbs_time_series.md) | 2027-01-09 | fixed |
 | [An import refused the twins of its own export](backups/bug-import_refuses_the_twins_of_its_own_export.md) | 2027-01-09 | fixed |
@@ -157,6 +155,19 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`restore --drop` showed a view with another collation as empty](backups/bug-restore_drop_shows_a_view_with_another_collation_empty.md) | 2027-01-09 | fixed |
 | [`secondary` finds no server with `replica_set`](backups/bug-report_on_a_backup_finds_no_server_with_replica_set.md) | 2027-01-09 | fixed |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
+| [A failed `import --drop` empties MongoDB's time series if its options differ](backups/bug-failed_import_drop_empties_a_time_series_with_other_options.md) | 2027-01-10 | fixed |
+| [A global index made an export fail in MongoDB](backups/bug-global_index_makes_an_export_fail_in_mongodb.md) | 2027-01-10 | fixed |
+| [A killed restore left an encrypted archive in the clear](backups/bug-killed_restore_leaves_an_encrypted_archive_in_the_clear.md) | 2027-01-10 | fixed |
+| [A lost group's restore brought back deletions that had left the history](backups/bug-lost_group_restore_brings_back_deletions_that_left_the_history.md) | 2027-01-10 | fixed |
+| [A lost group's restore doubled a prepared unique key](backups/bug-lost_group_restore_doubles_a_prepared_unique_key.md) | 2027-01-10 | fixed |
+| [A restored number runs again, for a user whom format 20 had dropped](backups/bug-dropped_users_restored_number_runs_again.md) | 2027-01-10 | fixed |
+| [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
+| [An import ignored an offset of whole hours](backups/bug-import_ignores_an_offset_of_whole_hours.md) | 2027-01-10 | fixed |
+| [An import or a migration brings back a hashed key's dropped index](backups/bug-import_mistakes_another_index_for_that_of_a_hashed_key.md) | 2027-01-10 | fixed |
+| [An import stored a column of decimal commas as text](backups/bug-import_stores_decimal_commas_as_text.md) | 2027-01-10 | fixed |
+| [An import with the wrong delimiter stored whole rows](backups/bug-import_with_the_wrong_delimiter_stores_whole_rows.md) | 2027-01-10 | fixed |
+| [Each segment of an archive listed the whole ledger](backups/bug-each_segment_of_an_archive_lists_the_whole_ledger.md) | 2027-01-10 | fixed |
+| [One reset upload began a base again](backups/bug-one_reset_upload_begins_a_base_again.md) | 2027-01-10 | fixed |
 
 ## Catalog
 
@@ -262,12 +273,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`createIndexes` with `prepareUnique` did nothing](indexes/bug-create_index_with_prepare_unique_does_nothing.md) | 2027-01-09 | fixed |
 | [`explain` showed an index that a view's reader did not get](indexes/bug-explain_shows_an_index_that_a_views_reader_does_not_get.md) | 2027-01-09 | fixed |
 | [`validate` called a sound capped collection invalid](indexes/bug-validate_calls_a_sound_capped_collection_invalid.md) | 2027-01-09 | fixed |
+| [A TTL index named like a conversion never expired](indexes/bug-ttl_index_named_like_a_conversion_never_expires.md) | 2027-01-10 | fixed |
+| [A capped collection's index ordered ties by `_id`](indexes/bug-capped_collections_index_orders_ties_by_id.md) | 2027-01-10 | fixed |
+| [A global index on `_id` said ok and did nothing](indexes/bug-global_index_on_id_says_ok_and_does_nothing.md) | 2027-01-10 | fixed |
+| [A partial index of 0.3.0 missed places after the upgrade](indexes/bug-partial_index_of_the_last_release_misses_places_after_the_upgrade.md) | 2027-01-10 | fixed |
+| [A text index of 0.3.0 went on missing words](indexes/bug-text_index_of_an_earlier_release_misses_words.md) | 2027-01-10 | fixed |
 
 ## Limits
 
 | Page | Date | Status |
 |---|---|---|
-| [A machine restored with its memory loses writes (open where there is no VM generation ID)](limits/bug-machine_restored_with_its_memory.md) | 2027-01-05 | open |
+| [A machine restored with its memory loses writes](limits/bug-machine_restored_with_its_memory.md) | 2027-01-05 | partly fixed |
 | [A parcel of sessions deposed a primary](limits/bug-parcel_of_sessions_deposes_a_primary.md) | 2027-01-05 | fixed |
 | [A relay dropped large messages](limits/bug-relay_drops_large_messages.md) | 2027-01-05 | fixed |
 | [A request that stopped one primary was given to the next](limits/bug-relayed_request_stops_two_primaries.md) | 2027-01-05 | fixed |
@@ -317,7 +333,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A long list in no order deposed a primary](limits/bug-long_list_in_a_later_match_deposes_a_primary.md) | 2027-01-09 | fixed |
 | [A tangled polygon filled a server's memory](limits/bug-tangled_polygon_fills_a_servers_memory.md) | 2027-01-09 | fixed |
 | [An insert that timed out left a capped collection past its cap](limits/bug-timed_out_insert_leaves_a_capped_collection_past_its_cap.md) | 2027-01-09 | fixed |
-| [An undone upgrade leaves a rule that 0.3.0 cannot parse](limits/bug-undone_upgrade_leaves_a_rule_that_stops_writes_and_backups.md) | 2027-01-09 | open |
+| [An undone upgrade leaves a rule that 0.3.0 cannot parse](limits/bug-undone_upgrade_leaves_a_rule_that_stops_writes_and_backups.md) | 2027-01-09 | fixed |
 | [An undone upgrade left a capped document that stopped backups](limits/bug-undone_upgrade_leaves_a_capped_document_that_stops_backups.md) | 2027-01-09 | fixed |
 | [An undone upgrade left a polygon that 0.3.0 could not read](limits/bug-undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups.md) | 2027-01-09 | fixed |
 | [An update by a long list freezes a router](limits/bug-update_by_a_long_list_freezes_a_router.md) | 2027-01-09 | fixed |
@@ -368,7 +384,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Half of a transaction committed, once the group that had dropped it was lost](lost-groups/bug-lost_refusal_commits_half_of_a_transaction.md) | 2027-01-05 | fixed |
 | [Losses that a vouched catalog had forgotten hid the next one](lost-groups/bug-forgotten-losses-hide-the-next.md) | 2027-01-05 | fixed |
 | [Seats stayed wrong after a group had lost its disks](lost-groups/bug-seats-after-lost-disks.md) | 2027-01-05 | fixed |
-| [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | open |
+| [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | fixed |
 | [An ID that was called aborted begins again after a loss](lost-groups/bug-refused_id_begins_again_after_a_loss.md) | 2027-01-08 | partly fixed |
 | [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
 | [A `$merge` across a move and a loss succeeded with a part](lost-groups/bug-merge_across_a_move_and_a_loss_succeeds_with_a_part.md) | 2027-01-09 | fixed |
@@ -383,7 +399,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A lost group's restore made later commits unknown](lost-groups/bug-lost_group_restore_makes_later_commits_unknown.md) | 2027-01-09 | fixed |
 | [A move that the catalog adopted late deleted writes made after a vouching](lost-groups/bug-late_adoption_of_a_move_deletes_writes_made_after_vouching.md) | 2027-01-09 | fixed |
 | [A new router calls a lost commit aborted](lost-groups/bug-new_router_calls_a_lost_commit_aborted.md) | 2027-01-09 | fixed |
-| [A refill loses a unique index to the documents that it replaces](lost-groups/bug-refill_loses_a_unique_index_to_the_documents_that_it_replaces.md) | 2027-01-09 | open |
+| [A refill loses a unique index to the documents that it replaces](lost-groups/bug-refill_loses_a_unique_index_to_the_documents_that_it_replaces.md) | 2027-01-09 | fixed |
 | [A repair from an archive in two steps left commits unknown](lost-groups/bug-lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.md) | 2027-01-09 | fixed |
 | [A repair overlooked a second lost group that had been removed](lost-groups/bug-repair_overlooks_a_second_lost_group_that_was_removed.md) | 2027-01-09 | fixed |
 | [A replayed transaction makes a later commit aborted](lost-groups/bug-replayed_transaction_makes_a_later_commit_aborted.md) | 2027-01-09 | fixed |
@@ -401,7 +417,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched catalog reported a retention that the groups did not keep](lost-groups/bug-vouched_catalog_reports_a_retention_that_groups_do_not_keep.md) | 2027-01-09 | fixed |
 | [A vouched catalog that forgot a group's removal makes no collection](lost-groups/bug-catalog_that_forgot_a_removed_group_makes_no_collection.md) | 2027-01-09 | fixed |
 | [A vouched catalog that had missed an index failed its collection](lost-groups/bug-vouched_catalog_that_missed_an_index_fails_its_collection.md) | 2027-01-09 | fixed |
-| [A vouched group deletes the last copies of a range that came back](lost-groups/bug-vouched_group_deletes_the_last_copies_of_a_range_that_came_back.md) | 2027-01-09 | open |
+| [A vouched group deletes the last copies of a range that came back](lost-groups/bug-vouched_group_deletes_the_last_copies_of_a_range_that_came_back.md) | 2027-01-09 | fixed |
 | [A vouched group lacks a range that it forgot receiving](lost-groups/bug-vouched_recipient_lacks_a_range_that_it_forgot_receiving.md) | 2027-01-09 | fixed |
 | [A vouched group showed the stale copies that it had kept](lost-groups/bug-vouched_group_shows_the_stale_copies_that_it_had_kept.md) | 2027-01-09 | fixed |
 | [A vouched group that recorded changes waited for a transaction in doubt](lost-groups/bug-vouched_group_that_records_changes_waits_for_a_transaction_in_doubt.md) | 2027-01-09 | fixed |
@@ -419,7 +435,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An upgrade turns aborted into unknown](lost-groups/bug-upgrade_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Nothing named the way out of endless unknown outcomes](lost-groups/bug-routers_death_long_after_a_loss_hangs_a_new_transaction.md) | 2027-01-09 | fixed |
 | [One damaged byte discarded all the given-up writes](lost-groups/bug-one_damaged_byte_discards_all_given_up_writes.md) | 2027-01-09 | fixed |
-| [One key that moves back costs a vouched group the whole range](lost-groups/bug-one_key_that_moves_back_costs_a_vouched_group_the_whole_range.md) | 2027-01-09 | open |
+| [One key that moves back costs a vouched group the whole range](lost-groups/bug-one_key_that_moves_back_costs_a_vouched_group_the_whole_range.md) | 2027-01-09 | fixed |
 | [Recording that was always on stopped after a vouching](lost-groups/bug-always_on_recording_stops_after_vouching.md) | 2027-01-09 | fixed |
 | [Restoring one collection turned aborted into unknown](lost-groups/bug-restore_of_one_collection_turns_aborted_into_unknown.md) | 2027-01-09 | fixed |
 | [Sharding an emptied collection said that writes were given up](lost-groups/bug-sharding_an_emptied_collection_says_writes_were_given_up.md) | 2027-01-09 | fixed |
@@ -431,6 +447,12 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
+| [A member that dies during a move is vouched for](lost-groups/bug-member_that_dies_during_a_move_is_vouched_for.md) | 2027-01-10 | fixed |
+| [A prepare of format 29 was taken on unsettled](lost-groups/bug-prepare_of_format_29_is_taken_on_unsettled.md) | 2027-01-10 | fixed |
+| [A vouched catalog forgets a group's key zones](lost-groups/bug-vouched_catalog_forgets_a_groups_zones.md) | 2027-01-10 | fixed |
+| [A vouched image from before a move serves the range as empty](lost-groups/bug-vouched_image_from_before_a_move_serves_the_range_as_empty.md) | 2027-01-10 | fixed |
+| [A vouched recipient lacks what a removed group sent it](lost-groups/bug-vouched_recipient_lacks_what_a_removed_group_sent_it.md) | 2027-01-10 | fixed |
+| [A vouching drops a unique index everywhere](lost-groups/bug-vouching_drops_a_unique_index_everywhere.md) | 2027-01-10 | fixed |
 
 ## Operations
 
@@ -446,13 +468,13 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
 | [A closing router attracted new clients](operations/bug-closing_router_attracts_new_clients.md) | 2027-01-09 | fixed |
 | [A cluster never started after a shrink by `--uri`](operations/bug-cluster_never_starts_after_a_shrink_by_uri.md) | 2027-01-09 | fixed |
-| [A cut-off router's handshake fails Java's transactions](operations/bug-cut_off_routers_handshake_fails_javas_transactions.md) | 2027-01-09 | open |
+| [A cut-off router's handshake fails Java's transactions](operations/bug-cut_off_routers_handshake_fails_javas_transactions.md) | 2027-01-09 | fixed |
 | [A cut-off router's stream stayed silent](operations/bug-cut_off_routers_stream_stays_silent.md) | 2027-01-09 | fixed |
 | [A dead or slow newcomer kept a slow primary in the lead](operations/bug-newcomer_keeps_a_slow_primary_in_the_lead.md) | 2027-01-09 | fixed |
 | [A failed turning on of logins stranded restarted members](operations/bug-failed_turning_on_of_logins_strands_restarted_members.md) | 2027-01-09 | fixed |
 | [A flipped bit made a node ignore live settings](operations/bug-flipped_bit_makes_a_node_ignore_live_settings.md) | 2027-01-09 | fixed |
 | [A load-balanced client never left a cut-off router](operations/bug-load_balanced_client_never_leaves_a_cut_off_router.md) | 2027-01-09 | fixed |
-| [A longer drain fails a polling PyMongo in a rolling restart](operations/bug-longer_drain_fails_a_polling_pymongo_in_a_rolling_restart.md) | 2027-01-09 | open |
+| [A longer drain fails a polling PyMongo in a rolling restart](operations/bug-longer_drain_fails_a_polling_pymongo_in_a_rolling_restart.md) | 2027-01-09 | fixed |
 | [A mistyped `secrets_dir` stayed saved, and stranded a member](operations/bug-mistyped_secrets_dir_stays_saved_and_strands_a_member.md) | 2027-01-09 | fixed |
 | [A pipeline that was too long was refused only after ten seconds](operations/bug-long_pipeline_is_refused_only_after_its_lookups.md) | 2027-01-09 | fixed |
 | [A quiet router left before a polling driver knew](operations/bug-quiet_router_leaves_before_a_polling_driver_knows.md) | 2027-01-09 | fixed |
@@ -482,6 +504,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster up` ignored settings while the cluster ran](operations/bug-cluster_up_ignores_settings_while_the_cluster_runs.md) | 2027-01-09 | fixed |
 | [`node --check` passed settings that no node starts with](operations/bug-node_check_passes_settings_that_no_node_starts_with.md) | 2027-01-09 | fixed |
 | [`node --check` took a log for the node's mark](operations/bug-check_takes_a_log_for_the_mark.md) | 2027-01-09 | fixed |
+| [A refused unique index raised no alert](operations/bug-refused_unique_index_raises_no_alert.md) | 2027-01-10 | fixed |
+| [After a failover, the lag was the whole log](operations/bug-lag_is_the_whole_log_after_a_failover.md) | 2027-01-10 | fixed |
+| [`$currentOp` did not say whose an idle transaction was](operations/bug-idle_transaction_has_no_owner_in_current_op.md) | 2027-01-10 | fixed |
+| [`cluster status` exited 0 while a group had no primary](operations/bug-status_exits_0_with_no_primary.md) | 2027-01-10 | fixed |
 
 ## Queries
 
@@ -552,8 +578,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A query of a view could not read its scores](queries/bug-query_of_a_view_cannot_read_its_score.md) | 2027-01-09 | fixed |
 | [A sample never drew some stretches of fresh documents](queries/bug-sample_never_draws_a_stretch_of_fresh_documents.md) | 2027-01-09 | fixed |
 | [A shard key of `undefined` ended every stream with `updateLookup`](queries/bug-lookup_of_an_undefined_shard_key_ends_a_stream_for_good.md) | 2027-01-09 | fixed |
-| [A short outage ends a polling driver's stream among four routers](queries/bug-short_outage_ends_a_polling_drivers_stream_among_four_routers.md) | 2027-01-09 | open |
-| [A short outage ends a stream behind a load balancer](queries/bug-short_outage_ends_a_polling_drivers_stream.md) | 2027-01-09 | open |
+| [A short outage ends a polling driver's stream among four routers](queries/bug-short_outage_ends_a_polling_drivers_stream_among_four_routers.md) | 2027-01-09 | fixed |
+| [A short outage ends a stream behind a load balancer](queries/bug-short_outage_ends_a_polling_drivers_stream.md) | 2027-01-09 | fixed |
 | [A snapshot session could not store its report](queries/bug-snapshot_session_cannot_store_its_report.md) | 2027-01-09 | fixed |
 | [A stopped migration's late change to a definition landed in MongoDB](queries/bug-stopped_migrations_late_definitions_land_in_mongodb.md) | 2027-01-09 | fixed |
 | [A stopped migration's late write landed in MongoDB after the cut-over](queries/bug-stopped_migrations_late_write_lands_in_mongodb.md) | 2027-01-09 | fixed |
@@ -566,7 +592,6 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A transaction's `create` event came after its inserts](queries/bug-create_event_follows_its_transactions_inserts.md) | 2027-01-09 | fixed |
 | [A union after `$documents`, within another union, loses its scores](queries/bug-union_after_documents_loses_its_scores.md) | 2027-01-09 | fixed |
 | [A union of searches lost the second one's scores](queries/bug-union_of_text_searches_loses_the_second_scores.md) | 2027-01-09 | fixed |
-| [A view that adds a constant to its series misses it](queries/bug-view_that_adds_a_constant_to_its_series_misses_it.md) | 2027-01-09 | open |
 | [A view that redacted or filled missed its series](queries/bug-view_that_redacts_or_fills_misses_its_series.md) | 2027-01-09 | fixed |
 | [A view's reader missed the series that its owner found](queries/bug-views_reader_misses_the_series_that_its_owner_finds.md) | 2027-01-09 | fixed |
 | [A write failed with the error of an unread cursor](queries/bug-write_fails_with_the_error_of_an_unread_cursor.md) | 2027-01-09 | fixed |
@@ -585,7 +610,6 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Loops over arrays of four thousand IDs failed under a Spanish collation](queries/bug-arrays_of_four_thousand_ids_fail_under_a_spanish_collation.md) | 2027-01-09 | fixed |
 | [One bad collation refused a whole batch](queries/bug-bad_collation_refuses_a_whole_batch.md) | 2027-01-09 | fixed |
 | [Parts of a filter on a time series were left unsorted](queries/bug-series_filter_is_left_unsorted_in_two_places.md) | 2027-01-09 | fixed |
-| [Records of several shapes cannot be sorted under a collation](queries/bug-records_of_several_shapes_cannot_be_sorted_under_a_collation.md) | 2027-01-09 | open |
 | [Records that began alike could not be sorted under a collation](queries/bug-records_that_begin_alike_cannot_be_sorted_under_a_collation.md) | 2027-01-09 | fixed |
 | [Sorting records failed beside long texts under a collation](queries/bug-best_scores_fail_beside_long_texts_under_a_collation.md) | 2027-01-09 | fixed |
 | [Statistics in a union were called a mistake](queries/bug-statistics_in_a_union_are_called_a_mistake.md) | 2027-01-09 | fixed |
@@ -607,6 +631,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`showSystemEvents` was called a misspelling](queries/bug-stream_of_system_events_is_called_a_mistake.md) | 2027-01-09 | fixed |
 | [`updateLookup` gave a twin](queries/bug-update_lookup_gives_another_document.md) | 2027-01-09 | fixed |
 | [`updateLookup` missed a document that got its shard key later](queries/bug-update_lookup_misses_a_document_that_got_its_shard_key_later.md) | 2027-01-09 | fixed |
+| [A capped collection discarded a field named like its position](queries/bug-capped_collection_discards_a_field_named_like_its_position.md) | 2027-01-10 | fixed |
+| [A view that adds a constant to its series misses it](queries/bug-view_that_adds_a_constant_to_its_series_misses_it.md) | 2027-01-10 | fixed |
+| [Records of several shapes cannot be sorted under a collation](queries/bug-records_of_several_shapes_cannot_be_sorted_under_a_collation.md) | 2027-01-10 | fixed |
 
 ## Replication
 
@@ -652,6 +679,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Going back to 0.3.0 strands a replacement that formed its group again](replication/bug-going_back_strands_a_replacement_that_formed_its_group_again.md) | 2027-01-09 | fixed |
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
+| [A new router followed the catalog's replaced machine](replication/bug-new_router_follows_the_catalogs_replaced_machine.md) | 2027-01-10 | fixed |
 
 ## Retries
 
@@ -738,6 +766,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`migrate --drop` took a collection out of its zones](security/bug-migration_with_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
+| [A reload took a public certificate that had expired](security/bug-reload_accepts_a_public_certificate_that_has_expired.md) | 2027-01-10 | fixed |
+| [A router without `auth` served everyone](security/bug-router_without_auth_serves_everyone.md) | 2027-01-10 | fixed |
 
 ## Sharding
 
@@ -817,6 +847,8 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Removing a group of two zones discarded all history](sharding/bug-removing_a_group_of_two_zones_discards_all_history.md) | 2027-01-09 | fixed |
 | [Removing two groups discarded history that was held](sharding/bug-removing_two_groups_discards_history_that_is_held.md) | 2027-01-09 | fixed |
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
+| [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
+| [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
 
 ## Storage
 
@@ -853,6 +885,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An upsert into a large capped collection was refused](storage/bug-upsert_into_a_large_capped_collection_is_refused.md) | 2027-01-09 | fixed |
 | [Held history that filled the catalog's disks could not be released](storage/bug-held_history_that_fills_the_catalogs_disk_cannot_be_released.md) | 2027-01-09 | fixed |
 | [Two tests of sizes failed by chance](storage/bug-tests-of-sizes-fail-by-chance.md) | 2027-01-09 | fixed |
+| [A reused `_id` took its group down when its history expired](storage/bug-reused_id_freezes_its_group_once_history_expires.md) | 2027-01-10 | fixed |
 
 ## Transactions
 
@@ -912,4 +945,5 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
-| [Transactions' upserts of one `_id` race under the command's collation](transactions/bug-transactions_upserts_of_one_id_race_under_the_commands_collation.md) | 2027-01-09 | fixed |
+| [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
+| [Transactions' upserts of one `_id` race under the command's collation](transactions/bug-transactions_upserts_of_one_id_race_under_the_commands_collation.md) | 2027-01-10 | fixed |

@@ -35,6 +35,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
 | [Geospatial, text and wildcard indexes](special-indexes.md) | 2027-01-08 | current |
 | [A conversion is a state of its index](unique-conversion.md) | 2027-01-09 | current |
+| [Building an earlier release's indexes again](renewing-indexes.md) | 2027-01-10 | current |
 
 ## Limits
 
@@ -50,6 +51,7 @@ The problem, the options that were tried, and why one was chosen.
 |---|---|---|
 | [Reconciling the catalog and the groups after a vouching](reconciling-after-a-vouching.md) | 2027-01-09 | current |
 | [Routers as witnesses: `aborted` only on proof](routers-as-witnesses.md) | 2027-01-09 | current |
+| [A range arrives on every disk of its recipient, or not at all](ranges-arrive-on-every-disk.md) | 2027-01-10 | current |
 
 ## Operations
 
@@ -78,6 +80,10 @@ The problem, the options that were tried, and why one was chosen.
 | [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
 | [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
+| [An archive follows the ledgers](following-the-ledgers.md) | 2027-01-10 | current |
+| [Format 30 opens after a full stop, and format 31's gates go](stopped-upgrades.md) | 2027-01-10 | current |
+| [Keeping drivers through a short cut, and through a rolling restart](drivers-through-cuts-and-restarts.md) | 2027-01-10 | current |
+| [Thin LTO for release builds](thin-lto.md) | 2027-01-10 | current |
 
 ## Queries
 
@@ -115,6 +121,8 @@ The problem, the options that were tried, and why one was chosen.
 | [Telling a restored machine by its VM generation ID](vm-generation.md) | 2027-01-08 | current |
 | [Keeping the lead through a long turn](long-turns.md) | 2027-01-09 | current |
 | [Nodes that elect under an outdated membership](outdated-memberships.md) | 2027-01-09 | current |
+| [Data nodes keep the catalog's membership for new routers](witnesses-of-the-catalog.md) | 2027-01-10 | current |
+| [Telling a restored machine by the uptime that it has lost](lost-uptime.md) | 2027-01-10 | current |
 
 ## Routers
 
@@ -128,6 +136,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Requests that name their replies](typed-requests.md) | 2027-01-08 | current |
 | [Reserved names, and the shard key's index](reserved-names.md) | 2027-01-08 | current |
 | [What keeps a cursor alive, and what ends it](cursor-lifetimes.md) | 2027-01-08 | current |
+| [Claims, recovery and admission each get an owner](owners-for-claims-recovery-and-admission.md) | 2027-01-10 | current |
 
 ## Security
 
@@ -139,6 +148,7 @@ The problem, the options that were tried, and why one was chosen.
 | [TLS, and what it costs](tls.md) | 2027-01-04 | current |
 | [Custom roles lie among the users, and are granted by id](custom-roles.md) | 2027-01-08 | current |
 | [The audit log](audit-log.md) | 2027-01-08 | current |
+| [A router without `auth` refuses to serve in a cluster that has logins](required-logins.md) | 2027-01-10 | current |
 
 ## Sharding
 
@@ -198,6 +208,8 @@ The problem, the options that were tried, and why one was chosen.
 | [A store that does not age: folding, pinning and slowing by degrees](folding.md) | 2027-01-08 | current |
 | [Checking the disk, not the kernel's cache](past-the-kernels-cache.md) | 2027-01-08 | current |
 | [Getting back the space of deleted and moved documents](getting-space-back.md) | 2027-01-08 | current |
+| [A removal leaves a long past alone](long-pasts.md) | 2027-01-10 | current |
+| [No work of the store costs a group its primary](slow-stores.md) | 2027-01-10 | current |
 
 ## Testing
 

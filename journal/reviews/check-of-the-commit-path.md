@@ -40,6 +40,6 @@ The fourth fix made the expected failure `nor_does_an_id_that_only_lost_claim_re
 ## Left
 
 - A claim replica knows only its session's latest transaction, so under a dead router's reservation the earlier aborted ones are still unknown.
-- A transaction's claim still went to three. If just those were lost, nothing was left of it, which widened [two known issues](../../docs/known-issues.md#one-id-one-fate). It has since gone back to all five, for two more requests in each transaction.
+- A transaction's claim still went to three. If just those were lost, nothing was left of it, which widened [two known issues](../../docs/known-issues.md). It has since gone back to all five, for two more requests in each transaction.
 - A session's ended reservations stay in its claim replicas for good, up to 128 in each. A session that writes through more than 128 routers gets one that nobody can narrow.
 - The test cluster has no backups. A backup's confirmation, deposed primaries, replaced machines, views, twins and workers' pages were only read.
