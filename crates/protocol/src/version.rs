@@ -34,6 +34,8 @@ impl VersionGate {
     pub const OUTCOME_LOGS: Self = Self(32);
     /// An index may have `KeyVersion::Third`, positions in its keys, or a successor.
     pub const RENEWED_INDEXES: Self = Self(32);
+    /// A router may tell a group that a read is to do without its locks.
+    pub const READ_LOCK_HINTS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

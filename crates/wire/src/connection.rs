@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::Timestamp;
@@ -23,6 +24,7 @@ use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
 use crate::leaving::Monitor;
 use crate::pinned::Pinned;
+use crate::pools::Member;
 use crate::queries::ShapeKey;
 use crate::refusal::UNAUTHENTICATED_CLIENT_BYTES_MAX;
 use crate::writer::Writer;
@@ -43,6 +45,9 @@ pub(crate) struct Connection {
     /// Counts the reply that is being made.
     pub(crate) reply_memory: Cell<Option<ReplyMemory>>,
     pub(crate) tracker: Tracker,
+    pub(crate) member: Arc<Member>,
+    /// The longest that its driver should pause, after the error that is being sent.
+    pub(crate) pause: Cell<Option<Duration>>,
     /// The cluster time in the last reply.
     pub(crate) time_shown: Cell<Timestamp>,
     /// Of its latest command.
@@ -69,6 +74,7 @@ pub struct Detached {
     serial: u64,
     address: IpAddr,
     activity: Arc<Activity>,
+    member: Arc<Member>,
     time_shown: Cell<Timestamp>,
     login: RefCell<Login>,
     pinned: RefCell<Option<Pinned>>,
@@ -87,7 +93,7 @@ struct Inbox {
 }
 
 impl Connection {
-    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64, address: IpAddr) -> Self {
+    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64, address: IpAddr, member: Arc<Member>) -> Self {
         let (tracker, time_shown, login, is_working, inbox, owes_reply, last_reply_id) = Default::default();
         let outcome = Cell::new(Outcome::Succeeded);
         Self {
@@ -97,6 +103,8 @@ impl Connection {
             address,
             reply_memory: Cell::default(),
             tracker,
+            member,
+            pause: Cell::default(),
             outcome,
             cost: CostMeter::default(),
             shape_key: Cell::default(),
@@ -121,6 +129,7 @@ impl Connection {
             serial,
             address,
             tracker,
+            member,
             time_shown,
             login,
             pinned,
@@ -130,6 +139,7 @@ impl Connection {
             host: _,
             id: _,
             reply_memory: _,
+            pause: _,
             outcome: _,
             cost: _,
             shape_key: _,
@@ -143,6 +153,7 @@ impl Connection {
             serial,
             address,
             activity: tracker.activity,
+            member,
             time_shown,
             login,
             pinned,
@@ -153,7 +164,7 @@ impl Connection {
     }
 
     pub(crate) fn attach(host: Rc<Host>, id: ConnectionId, detached: Detached) -> Self {
-        let Detached { serial, address, activity, time_shown, login, pinned, monitor, driver, last_reply_id } =
+        let Detached { serial, address, activity, member, time_shown, login, pinned, monitor, driver, last_reply_id } =
             detached;
         let tracker = Tracker::of(activity);
         Self {
@@ -164,7 +175,7 @@ impl Connection {
             monitor,
             driver,
             last_reply_id,
-            ..Self::new(host, id, serial, address)
+            ..Self::new(host, id, serial, address, member)
         }
     }
 
@@ -209,10 +220,12 @@ impl Connection {
         self.name_payer();
         while let Some(frame) = self.next_frame().await {
             let mut pacer = self.host.worker.pacer();
+            self.member.set_busy(true, self.host.worker.now().instant);
             if let Err(cause) = self.run(&frame).await {
                 return self.emit(Effect::Close { connection: self.id, cause });
             }
             self.owes_reply.set(false);
+            self.member.set_busy(false, self.host.worker.now().instant);
             // It may have logged in.
             self.name_payer();
             // However cheap it seemed: not all that a command can cost is counted.

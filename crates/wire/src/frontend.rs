@@ -20,6 +20,7 @@ use crate::finished::Finished;
 use crate::frame::Malformed;
 use crate::leaving::LeavingFlag;
 use crate::missing::MissingFeatures;
+use crate::pools::Pools;
 use crate::process::Process;
 use crate::queries::{QueryStats, Table};
 use crate::refusal::{Refusal, UNAUTHENTICATED_CLIENT_BYTES_MAX};
@@ -82,6 +83,7 @@ pub(crate) struct Shared {
     pub(crate) machine: Machine,
     pub(crate) process: Option<Box<dyn Process>>,
     pub(crate) activities: Activities,
+    pub(crate) pools: Pools,
     pub(crate) queries: QueryStats,
     pub(crate) fail_points: FailPoints,
     pub(crate) leaving: LeavingFlag,
@@ -133,7 +135,8 @@ impl Frontend {
     pub fn handle_opened(&mut self, id: ConnectionId, address: SocketAddr) {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
-        let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address.ip()));
+        let member = self.host.shared.pools.open(serial, address.ip());
+        let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address.ip(), member));
         connection.tracker.activity.set_peer(waybill_router::Peer { address, application: None });
         self.host.shared.activities.open(&connection);
         self.serve(id, connection);
@@ -204,6 +207,7 @@ impl Frontend {
         } else {
             connection.close();
         }
+        self.host.shared.pools.close(&connection.member);
         if let Some(pinned) = connection.pinned.take() {
             pinned.end(&self.host.worker);
         }

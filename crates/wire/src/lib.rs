@@ -25,6 +25,7 @@ mod missing;
 mod options;
 mod outline;
 mod pinned;
+mod pools;
 mod process;
 mod queries;
 mod refusal;

@@ -10,6 +10,7 @@ use crate::connection::Connection;
 use crate::dispatch;
 use crate::frame::Message;
 use crate::frontend::{ConnectionId, Frontend};
+use crate::pools::Member;
 use crate::writer::Writer;
 
 impl Frontend {
@@ -21,7 +22,7 @@ impl Frontend {
         command: RawDocumentBuf,
         reply: impl FnOnce(Vec<u8>) + 'static,
     ) {
-        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, address);
+        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, address, Member::new(0, address));
         connection.login.borrow_mut().account = caller;
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });

@@ -1,5 +1,7 @@
 //! The parts that many replies share: errors and their labels, cursors, and the cluster's time.
 
+use std::time::Duration;
+
 use bson::RawDocument;
 use waybill_document::{Code, Error};
 use waybill_protocol::Timestamp;
@@ -60,6 +62,15 @@ pub(crate) fn failure(reply: &mut Writer, cause: &Error, labels: &[&str]) {
     reply.double("ok", 0.0);
     error(reply, cause);
     error_labels(reply, labels);
+}
+
+/// As `failure`, but a driver first pauses without a connection, for a random part of `pause`, and sends the command again.
+/// A statement then finds that its transaction has been aborted, and so the rerun comes only after the pause.
+pub(crate) fn failure_with_pause(reply: &mut Writer, cause: &Error, labels: &[&str], pause: Duration) {
+    let others = labels.iter().copied().filter(|label| ![OVERLOADED, RETRYABLE].contains(label));
+    failure(reply, cause, &others.chain([OVERLOADED, RETRYABLE]).collect::<Vec<_>>());
+    // A driver doubles this for its first retry.
+    reply.long("baseBackoffMS", pause.as_millis() as i64 / 2);
 }
 
 pub(crate) fn error_labels(reply: &mut Writer, labels: &[&str]) {

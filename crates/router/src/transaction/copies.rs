@@ -59,6 +59,11 @@ impl Copies {
         self.0.iter().any(|copy| (copy.group, &copy.key) == (group, key))
     }
 
+    /// A copy with a deferred write is kept.
+    pub(super) fn forget(&mut self, group: GroupId, key: &Pin) {
+        self.0.retain(|copy| copy.is_deferred || (copy.group, &copy.key) != (group, key));
+    }
+
     pub(crate) fn has_room_for(&self, document: &[u8]) -> bool {
         self.0.iter().map(|copy| copy.body.len()).sum::<usize>() + document.len() <= 2 * Locked::BYTES_MAX
     }

@@ -20,7 +20,7 @@ use waybill_protocol::{Instant, Timestamp};
 
 use super::Transactions;
 use super::session::IN_USE_PAUSE;
-use crate::runtime::Line;
+use crate::runtime::{Line, LockWait};
 
 /// For each of a router's threads.
 const OLDEST: RangeInclusive<usize> = 8..=1024;
@@ -80,7 +80,7 @@ impl RetryLimiter {
             }
             None
         });
-        worker.until(arrived + WAIT_MAX, turn).await?
+        worker.until(arrived + WAIT_MAX, pin!(worker.as_lock_wait(LockWait::Transaction { age }, turn))).await??
     }
 }
 

@@ -3,9 +3,12 @@
 //! A driver holds no connection between two statements. If it is refused one, it can neither go on nor abort, and its
 //! locks would stay for the transaction's whole lifetime. The router cannot tell whose connection it refused. So a
 //! transaction that was idle then, and stays idle for a while, is aborted, which its client may always be told.
+//! So is one whose driver has long had all its connections taken by writes that wait for locks, and cannot be sent back.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -35,6 +38,23 @@ pub struct Peer {
 pub(crate) struct Client {
     pub(super) peer: Option<Arc<Peer>>,
     shut_out_at: Option<Instant>,
+    /// Absent while a statement runs.
+    pub(crate) sender: Option<Sender>,
+}
+
+/// Stands for a connection. Each idle transaction has a clone of the one on which it was last answered.
+#[derive(Clone, Default)]
+pub struct Sender(Arc<AtomicBool>);
+
+impl Sender {
+    pub fn has_idle_transaction(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    /// While it is so, its idle transactions are aborted within a second.
+    pub fn set_blocked(&self, is_blocked: bool) {
+        self.0.store(is_blocked, Relaxed);
+    }
 }
 
 impl Transactions {
@@ -51,6 +71,8 @@ impl Transactions {
                 if client.shut_out_at.is_some_and(|then| now >= then + PATIENCE) {
                     let reason = format!("it was idle for {PATIENCE:?} after its router had refused a connection");
                     self.abort_session(session, &reason);
+                } else if client.sender.as_ref().is_some_and(|sender| sender.0.load(Relaxed)) {
+                    self.abort_session(session, "writes that were waiting for locks had all its driver's connections");
                 }
             }
         }
@@ -65,7 +87,7 @@ impl Default for Peer {
 
 impl Client {
     pub(crate) fn at(peer: Arc<Peer>) -> Self {
-        Self { peer: Some(peer), shut_out_at: None }
+        Self { peer: Some(peer), shut_out_at: None, sender: None }
     }
 }
 

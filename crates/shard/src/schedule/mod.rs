@@ -10,6 +10,7 @@ pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
 mod load;
+mod plain_waits;
 pub(crate) mod prefetch;
 mod routers;
 pub(crate) mod task;
@@ -28,6 +29,7 @@ use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::expiry::ExpiryShare;
 use crate::schedule::load::Load;
+use crate::schedule::plain_waits::PlainWaits;
 use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
 use crate::schedule::routers::Routers;
 use crate::schedule::task::Task;
@@ -41,6 +43,7 @@ pub(crate) struct Scheduler {
     expiry: ExpiryShare,
     routers: Routers,
     load: Load,
+    plain_waits: PlainWaits,
 }
 
 impl Waiters for Scheduler {
@@ -65,6 +68,7 @@ impl Scheduler {
             expiry: ExpiryShare::default(),
             routers: Routers::default(),
             load: Load::new(env.now().instant),
+            plain_waits: PlainWaits::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! A request, from its arrival to its reply.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 
 use waybill_protocol::{
     Attempt, DefinitionRequest, Effort, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
@@ -39,6 +39,8 @@ pub(crate) struct Task {
     pub(crate) behind: Option<(Attempt, Instant)>,
     /// How many of its statements had run when its router was last told that it was getting on, and when that was.
     pub(crate) reported: (usize, Instant),
+    /// See `plain_waits`.
+    pub(super) is_wait_reported: Cell<bool>,
     pub(crate) progress: Progress,
     pub(crate) parks: Parks,
     pub(crate) drafts: Drafts,
@@ -106,6 +108,7 @@ impl Scheduler {
             arrived,
             behind: None,
             reported: (0, arrived),
+            is_wait_reported: Cell::new(false),
             progress,
             parks: Parks::default(),
             drafts,

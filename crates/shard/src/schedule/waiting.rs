@@ -13,12 +13,13 @@ use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
 use crate::schedule::backpressure::Backpressure;
+use crate::schedule::plain_waits::REPORTED_AFTER;
 use crate::schedule::task::Task;
 use crate::schedule::windows::Windows;
 use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
-use crate::txn::patience::SUSPECT_OUTAGE;
 use crate::txn::rank::{is_all_increments, priority_batch};
+use crate::txn::read_locks::is_read_lock;
 
 /// A transaction that has waited this long for a lock counts as stalled, and its read locks give way.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
@@ -241,8 +242,11 @@ impl Scheduler {
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
                 txns.note_lock_wait(env, key, matches!(wait, Wait::ToWrite(_)));
                 let is_open = writer(&task.request).is_some_and(|(attempt, _)| txns.note_parked(attempt, ticket));
+                if !is_open && txns.has_quiet_holder(env, key, REPORTED_AFTER) {
+                    self.plain_waits.report(log, &task);
+                }
                 // Only a transaction holds locks, so nothing else can be in a deadlock.
-                env.now().instant + if is_open { SUSPECT_DEADLOCK } else { SUSPECT_OUTAGE / 10 }
+                env.now().instant + if is_open { SUSPECT_DEADLOCK } else { REPORTED_AFTER }
             }
         };
         let is_busy = matches!(&wait, Wait::ToWrite(LockKey::Document(key)) if txns.is_often_shared(key));
@@ -262,6 +266,17 @@ impl Scheduler {
             task.reported = (open.partial.len(), env.now().instant);
             log.notify(task.link, NodeMessage::Queued { id: task.id, stall: Stall::Running });
             txns.note_stall(env, self, attempt, open.stall_elsewhere);
+        }
+    }
+
+    /// Does nothing unless the request is a read that is waiting for a lock.
+    pub(crate) fn forgo_read_locks(&mut self, env: &Env, txns: &mut Transactions, link: LinkId, id: RequestId) {
+        if let Some(&ticket) = self.waiting.by_request.get(&(link, id))
+            && let Some((task, Wait::ToRead(_) | Wait::ToWrite(_))) = self.waiting.get(ticket)
+            && is_read_lock(&task.request)
+            && writer(&task.request).is_some_and(|(attempt, _)| txns.forgo_read_lock(attempt))
+        {
+            self.waiting.interrupt(txns, ticket, env.now().instant);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What transactions know of the waits for their locks. Who is wounded for one is up to `schedule::deadlock`.
 
+use std::time::Duration;
+
 use waybill_protocol::{Attempt, Stall, Timestamp};
 
 use crate::base::wait::{LockKey, Ticket};
@@ -43,6 +45,12 @@ impl Transactions {
             let is_stranded = prepared.stranded_at.is_some_and(|said_at| now - said_at < SUSPECT_OUTAGE);
             now - prepared.held_since >= if is_stranded { SUSPECT_OUTAGE } else { self.patience.longest(now) }
         })
+    }
+
+    /// Whether the lock's first holder is open, and has been answered nothing here for so long.
+    pub(crate) fn has_quiet_holder(&self, env: &Env, key: &LockKey, span: Duration) -> bool {
+        let holder = self.locks.holders(key).first().and_then(|&holder| self.open.get(holder));
+        holder.is_some_and(|open| env.now().instant - open.answered >= span)
     }
 
     pub(super) fn first_prepared_holder(&self, key: &LockKey) -> Option<&PreparedTransaction> {

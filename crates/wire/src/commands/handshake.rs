@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::oid::ObjectId;
-use bson::{RawDocument, rawdoc};
+use bson::{RawBsonRef, RawDocument, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_router::{Advice, Result};
 
@@ -30,6 +30,9 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     if let Some(name) = client.and_then(application_name) {
         let activity = &call.connection.tracker.activity;
         activity.set_peer(waybill_router::Peer { application: Some(name), ..*activity.peer() });
+    }
+    if call.arguments.optional::<RawBsonRef>("backpressure")?.is_some_and(|it| it != RawBsonRef::Boolean(false)) {
+        call.connection.member.note_backs_off();
     }
     let mut process_id = [0; 12];
     process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());

@@ -1,6 +1,6 @@
 //! A transaction's first pages, which come with locks if it will probably write their documents.
 //!
-//! That is so if reads of the same shape usually are followed by writes, or if a group says that the document is
+//! That is so if reads of the same kind nearly always are followed by writes, or often are and a group says that the document is
 //! contended. The transaction then queues before its client has seen a version, and its updates need no round trip.
 
 use futures::future::join;
@@ -13,7 +13,7 @@ use super::{Fetched, Pages, Scan};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Loan, Operation};
 use crate::runtime::try_join_all;
-use crate::transaction::{ReadShape, Transaction, Unwritten};
+use crate::transaction::{Kind, Unwritten};
 use crate::write::{Ahead, LockAnswer};
 
 /// Each group that is asked for locks must later vote.
@@ -30,28 +30,31 @@ struct Grant {
 impl Scan {
     pub(super) async fn first_pages_in_transaction(&mut self, operation: &mut Operation) -> Result<Pages, Fault> {
         let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
-        let (shape, may_lock) = (self.shape(transaction), transaction.may_refresh());
-        if !(may_lock && shape.is_some_and(|shape| operation.worker.lock_predictor().expects_writes(shape))) {
+        let (projection, may_lock) = (self.projection(), transaction.may_refresh());
+        let traits = (self.route.entry().id, projection, transaction.has_written);
+        let kind = operation.worker.lock_predictor().kind(transaction.id.session, &self.plan.query, traits);
+        let is_expected = operation.worker.lock_predictor().expects_writes(kind, &self.plan.query);
+        if !(may_lock && is_expected && projection.is_some()) {
             let pages = self.first_pages_and_answers(operation, first_time(operation)).await?;
-            if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
-                self.watch(operation, shape, Unwritten::Count(matched(&pages)));
+            let is_contended = matches!(&pages[..], [only] if only.page.contended);
+            if !(may_lock && is_contended && operation.worker.lock_predictor().may_write(kind)) {
+                self.watch(operation, kind, Unwritten::Count(matched(&pages)));
                 return Ok(pages);
             }
         }
-        Box::pin(self.lock_and_read(operation, shape)).await
+        Box::pin(self.lock_and_read(operation, kind)).await
     }
 
-    /// Absent if the documents that come with locks would not answer the read.
-    fn shape(&self, transaction: &Transaction) -> Option<ReadShape> {
+    /// Empty if the read wants whole documents. Absent if the documents that come with locks would not answer it.
+    fn projection(&self) -> Option<&[u8]> {
         let query = &self.plan.query;
-        let projection = match &self.plan.yields {
-            _ if self.route.binding().is_capped() => return None,
-            _ if query.sort.is_some() || query.hint.is_some() || self.streams.len() > GROUPS_MAX => return None,
-            Yield::Documents => &[][..],
-            Yield::Projected(projection) => projection,
-            _ => return None,
-        };
-        ReadShape::of(self.route.entry().id, query, projection, transaction.has_written)
+        match &self.plan.yields {
+            _ if self.route.binding().is_capped() => None,
+            _ if query.sort.is_some() || query.hint.is_some() || self.streams.len() > GROUPS_MAX => None,
+            Yield::Documents => Some(&[]),
+            Yield::Projected(projection) => Some(projection),
+            _ => None,
+        }
     }
 
     fn groups(&self) -> Groups {
@@ -62,16 +65,15 @@ impl Scan {
         self.streams.iter().zip(grants).filter(|(_, grant)| grant.time == time).map(|(it, _)| it.group).collect()
     }
 
-    fn watch(&self, operation: &mut Operation, shape: Option<ReadShape>, unwritten: Unwritten) {
-        if let (Some(transaction), Some(shape)) = (operation.transaction_mut(), shape) {
-            transaction.watched_reads.note_read(shape, self.route.entry().id, unwritten);
-        }
+    fn watch(&self, operation: &mut Operation, kind: Kind, unwritten: Unwritten) -> Option<usize> {
+        let now = operation.worker.now().instant;
+        operation.transaction_mut()?.watched_reads.note_read(kind, self.route.entry().id, unwritten, now)
     }
 
-    async fn lock_and_read(&mut self, operation: &mut Operation, shape: Option<ReadShape>) -> Result<Pages, Fault> {
+    async fn lock_and_read(&mut self, operation: &mut Operation, kind: Kind) -> Result<Pages, Fault> {
         let (groups, snapshot) = (self.groups(), operation.transaction().ok_or_else(unexpected_reply)?.snapshot);
         self.streams.iter_mut().for_each(|stream| stream.trimmed_limit = None);
-        let (grants, checked_to) = self.lock(operation, snapshot, shape.is_some()).await?;
+        let (grants, checked_to) = self.lock(operation, snapshot, self.projection().is_some()).await?;
 
         // Others queue from the moment that a document is locked, so any further reads share a round trip with the check.
         let mut advanced = None;
@@ -95,19 +97,20 @@ impl Scan {
         };
         self.time = time;
 
-        let (now, mut bodies) = (operation.worker.now().instant, Vec::new());
+        let (now, mut bodies, mut contended) = (operation.worker.now().instant, Vec::new(), Vec::new());
         let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
         for (grant, group) in grants.into_iter().zip(groups) {
             if let Some(locked) = grant.locked.filter(|_| grant.time == time) {
                 bodies.extend(locked.documents.iter().map(|document| document.body.clone()));
+                contended
+                    .extend(locked.documents.iter().filter(|_| locked.contended).map(|it| (group, it.key.clone())));
                 transaction.copies.keep(self.route.reference(group), group, locked.documents, now);
             }
         }
-        self.watch(
-            operation,
-            shape,
-            if bodies.is_empty() { Unwritten::Count(matched(&pages)) } else { Unwritten::Locked(bodies) },
-        );
+        let unwritten = if bodies.is_empty() { Unwritten::Count(matched(&pages)) } else { Unwritten::Locked(bodies) };
+        if let (Some(place), Some(transaction)) = (self.watch(operation, kind, unwritten), operation.transaction()) {
+            operation.worker.release_if_unused(transaction, (kind, place), contended);
+        }
         Ok(pages)
     }
 

@@ -37,6 +37,8 @@ pub(super) struct Flight {
     pub(super) reported_at: Instant,
     /// Why it is known to be waiting: for a lock, for its place in a backlog, or for a handover.
     pub(super) queued: Stall,
+    /// What its group last said of its wait for a lock.
+    pub(super) lock_stall: Stall,
     /// Its group has lacked a primary, and its waiter has been woken to hear of that.
     pub(super) has_met_outage: bool,
     /// Some copy has left this router.
