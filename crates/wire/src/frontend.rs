@@ -135,7 +135,7 @@ impl Frontend {
     pub fn handle_opened(&mut self, id: ConnectionId, address: SocketAddr) {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
-        let member = self.host.shared.pools.open(serial, address.ip());
+        let member = self.host.shared.pools.open(serial, address.ip(), self.host.worker.now().instant);
         let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address.ip(), member));
         connection.tracker.activity.set_peer(waybill_router::Peer { address, application: None });
         self.host.shared.activities.open(&connection);

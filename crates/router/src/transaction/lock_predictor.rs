@@ -13,7 +13,7 @@ use std::time::Duration;
 use bson::{RawBsonRef, RawDocument};
 use rustc_hash::FxHasher;
 use smallvec::SmallVec;
-use waybill_document::{Filter, trusted};
+use waybill_document::{Filter, field, trusted};
 use waybill_protocol::{CollectionId, Document, Instant, Locked, Query, SessionId};
 
 const COUNTERS: usize = 4096;
@@ -25,7 +25,7 @@ const SCORE_MAX: i16 = 64;
 /// A needless lock holds others up, so a shape must be right about nine times in ten.
 const MISS: i16 = 8;
 const CONFLICT: i16 = 4;
-/// Without locks, writes to other documents of the collection pass for hits. So a shape that locks showed to be wrong
+/// Without locks, writes to other documents of the collection can pass for hits. So a shape that locks showed to be wrong
 /// is tried again only after many more.
 const SCORE_DISPROVED: i16 = -1000;
 /// A write counts for two misses. So a contended document is locked by a kind of which a third are writers.
@@ -46,8 +46,8 @@ struct Counters {
     score: AtomicI16,
     /// While this is positive, the kind locks a document that its group calls contended.
     habit: AtomicI16,
-    /// How long its client may take to write. Each wasted lock takes an eighth off, and each write that comes too late doubles
-    /// it. So about five readers are cut short for each writer that is.
+    /// How long its client may take to write. Each wasted lock takes an eighth off, and each write that comes too late adds
+    /// a quarter. So nearly two readers are cut short for each writer that is.
     grace_micros: AtomicU16,
 }
 
@@ -76,9 +76,11 @@ pub(crate) struct WatchedReads(SmallVec<[WatchedRead; 2]>);
 struct WatchedRead {
     kind: Kind,
     collection: CollectionId,
+    /// Absent if it is long.
+    filter: Option<Document>,
     unwritten: Unwritten,
     at: Instant,
-    /// A write to the same collection came after it.
+    /// A write came after it that may have been to the same document.
     was_followed: bool,
     /// Its locks were given up when its grace was over.
     was_released: bool,
@@ -179,7 +181,7 @@ impl LockPredictor {
     fn lengthen_grace_if_late(&self, read: &WatchedRead) {
         if read.was_released {
             let grace_micros = &self.counters[read.kind.counters].grace_micros;
-            grace_micros.store((2 * grace_micros.load(Relaxed)).min(*GRACE_MICROS.end()), Relaxed);
+            grace_micros.store((grace_micros.load(Relaxed) / 4 * 5).min(*GRACE_MICROS.end()), Relaxed);
         }
     }
 
@@ -226,6 +228,7 @@ impl WatchedReads {
         &mut self,
         kind: Kind,
         collection: CollectionId,
+        query: &Query,
         unwritten: Unwritten,
         at: Instant,
     ) -> Option<usize> {
@@ -238,12 +241,15 @@ impl WatchedReads {
         };
         let is_new = || self.0.iter().all(|read| read.kind.counters != kind.counters);
         (self.0.len() < READS_WATCHED_MAX || self.0.len() < 2 * READS_WATCHED_MAX && is_new()).then(|| {
-            self.0.push(WatchedRead { kind, collection, unwritten, at, was_followed: false, was_released: false });
+            // A slice would keep its whole message.
+            let filter = (query.filter.len() <= FILTER_BYTES_MAX).then(|| Document::copy_from_slice(&query.filter));
+            let (was_followed, was_released) = (false, false);
+            self.0.push(WatchedRead { kind, collection, filter, unwritten, at, was_followed, was_released });
             self.0.len() - 1
         })
     }
 
-    /// Returns whether the read's locks are to be given up, as they are if its collection has not been written since.
+    /// Returns whether the read's locks are to be given up, as they are if no write has followed it.
     pub(super) fn end_grace(&mut self, place: usize) -> bool {
         let read = &mut self.0[place];
         read.was_released = !read.was_followed;
@@ -259,6 +265,11 @@ impl WatchedReads {
 
     pub(crate) fn note_write(&mut self, collection: CollectionId, query: &Query) {
         for read in self.0.iter_mut().filter(|read| read.collection == collection) {
+            if query.filter.len() <= FILTER_BYTES_MAX
+                && read.filter.as_ref().is_some_and(|it| disagree(it, &query.filter))
+            {
+                continue;
+            }
             read.was_followed = true;
             match &mut read.unwritten {
                 Unwritten::Count(count) => *count = count.saturating_sub(1),
@@ -272,6 +283,16 @@ impl WatchedReads {
     }
 }
 
+/// Whether two filters plainly ask for different values of one field.
+fn disagree(one: &[u8], other: &[u8]) -> bool {
+    let is_plain = |value: &RawBsonRef<'_>| !matches!(value, RawBsonRef::Document(_) | RawBsonRef::Array(_));
+    one != other
+        && trusted(one).iter().flatten().filter(|(_, value)| is_plain(value)).any(|(name, value)| {
+            field(trusted(other), name.as_str())
+                .is_some_and(|it| it.element_type() == value.element_type() && it != value)
+        })
+}
+
 fn bytes_of(documents: &[Document]) -> usize {
     documents.iter().map(Document::len).sum()
 }
@@ -283,6 +304,8 @@ mod tests {
     use super::*;
 
     const STOCK: CollectionId = CollectionId(1);
+    /// Stands for another document, whose filter does not show that it is another.
+    const BY_NAME: i32 = -1;
 
     fn by_id(id: i32) -> Query {
         Query { filter: rawdoc! { "_id": id }.into_bytes().into(), sort: None, hint: None }
@@ -293,8 +316,11 @@ mod tests {
         let (kind, mut reads) = (predictor.kind(SessionId([session; 16]), &by_id(0), STOCK), WatchedReads::default());
         let locks = predictor.expects_writes(kind, &by_id(0)) || is_contended && predictor.may_write(kind);
         let unwritten = if locks { Unwritten::Locked(vec![by_id(0).filter]) } else { Unwritten::Count(1) };
-        reads.note_read(kind, STOCK, unwritten, Instant::default());
-        writes.into_iter().for_each(|id| reads.note_write(STOCK, &by_id(id)));
+        reads.note_read(kind, STOCK, &by_id(0), unwritten, Instant::default());
+        let by_name = Query { filter: rawdoc! { "name": "a" }.into_bytes().into(), ..by_id(0) };
+        writes
+            .into_iter()
+            .for_each(|id| reads.note_write(STOCK, &if id == BY_NAME { by_name.clone() } else { by_id(id) }));
         predictor.learn(&reads, Instant(Duration::from_secs(1)));
         locks
     }
@@ -306,8 +332,9 @@ mod tests {
     #[test]
     fn only_a_read_whose_own_documents_are_written_keeps_locking() {
         assert_eq!(locks_among(&LockPredictor::new(16), 1000, false, Some(0)), 1000 - 16);
-        assert_eq!(locks_among(&LockPredictor::new(16), 1000, false, Some(1)), 1);
-        assert!(locks_among(&LockPredictor::new(16), 1000, true, Some(1)) < 70);
+        assert_eq!(locks_among(&LockPredictor::new(16), 1000, false, Some(BY_NAME)), 1);
+        assert!(locks_among(&LockPredictor::new(16), 1000, true, Some(BY_NAME)) < 130);
+        assert_eq!(locks_among(&LockPredictor::new(16), 1000, true, Some(1)), 0);
     }
 
     #[test]

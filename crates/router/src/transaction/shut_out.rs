@@ -7,8 +7,6 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -44,20 +42,28 @@ pub(crate) struct Client {
 
 /// Stands for a connection. Each idle transaction has a clone of the one on which it was last answered.
 #[derive(Clone, Default)]
-pub struct Sender(Arc<AtomicBool>);
+pub struct Sender(Arc<()>);
 
 impl Sender {
     pub fn has_idle_transaction(&self) -> bool {
         Arc::strong_count(&self.0) > 1
     }
-
-    /// While it is so, its idle transactions are aborted within a second.
-    pub fn set_blocked(&self, is_blocked: bool) {
-        self.0.store(is_blocked, Relaxed);
-    }
 }
 
 impl Transactions {
+    pub fn abort_idle_from(&self, senders: &[Sender]) {
+        let senders: BTreeSet<_> = senders.iter().map(|sender| Arc::as_ptr(&sender.0)).collect();
+        for mut shard in self.process().sessions.0.shards() {
+            for session in shard.values_mut() {
+                if let Stage::Open(open) = &session.stage
+                    && open.client.sender.as_ref().is_some_and(|sender| senders.contains(&Arc::as_ptr(&sender.0)))
+                {
+                    self.abort_session(session, "writes that were waiting for locks had all its driver's connections");
+                }
+            }
+        }
+    }
+
     pub(crate) fn abort_shut_out(&self) {
         let (refused, now) = (std::mem::take(&mut *lock(&self.process().turned_away.0)), self.now().instant);
         for mut shard in self.process().sessions.0.shards() {
@@ -71,8 +77,6 @@ impl Transactions {
                 if client.shut_out_at.is_some_and(|then| now >= then + PATIENCE) {
                     let reason = format!("it was idle for {PATIENCE:?} after its router had refused a connection");
                     self.abort_session(session, &reason);
-                } else if client.sender.as_ref().is_some_and(|sender| sender.0.load(Relaxed)) {
-                    self.abort_session(session, "writes that were waiting for locks had all its driver's connections");
                 }
             }
         }

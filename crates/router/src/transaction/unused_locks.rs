@@ -1,4 +1,4 @@
-//! Giving up a read's locks on contended documents, once its client has taken longer to write than its kind's writers do.
+//! Giving up a read's locks, once its client has taken longer to write than its kind's writers do.
 //!
 //! Where readers and writers cannot be told apart, both lock. A group would wait 0.1 s for each reader's write. No answer
 //! rests on this: such a lock may lapse at any time, and a write that comes after all is checked afresh.

@@ -16,8 +16,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use waybill_protocol::{Instant, SessionId};
 use waybill_router::Sender;
 
-use super::pauses::Pauses;
-use super::waiters::{Queue, Suspicion};
+use super::waiters::{Crowd, Queue};
 use crate::activity::lock;
 
 /// A session that another has displaced from its place only goes unrecognised once.
@@ -34,8 +33,7 @@ pub(crate) struct Pools {
 #[derive(Default)]
 pub(super) struct Machine {
     pub(super) pools: FxHashMap<u64, Pool>,
-    pub(super) suspicion: Suspicion,
-    pub(super) pauses: Pauses,
+    pub(super) crowd: Crowd,
 }
 
 pub(super) struct Pool {
@@ -44,7 +42,7 @@ pub(super) struct Pool {
     pub(super) queue: Queue,
 }
 
-/// One connection. Only its own thread changes it, but for `pool` and `sender`.
+/// One connection. Only its own thread changes it, but for `pool`.
 pub(crate) struct Member {
     serial: u64,
     pub(super) address: IpAddr,
@@ -68,10 +66,13 @@ impl Default for Pools {
 }
 
 impl Pools {
-    pub(crate) fn open(&self, serial: u64, address: IpAddr) -> Arc<Member> {
+    pub(crate) fn open(&self, serial: u64, address: IpAddr, now: Instant) -> Arc<Member> {
         let member = Member::new(serial, address);
         let pool = Pool { members: [(serial, member.clone())].into_iter().collect(), queue: Queue::default() };
-        let earlier = lock(&self.machines).entry(address).or_default().pools.insert(serial, pool);
+        let mut machines = lock(&self.machines);
+        let machine = machines.entry(address).or_default();
+        machine.crowd.opened_at = now;
+        let earlier = machine.pools.insert(serial, pool);
         assert!(earlier.is_none(), "connection {serial} was opened twice");
         member
     }
@@ -136,7 +137,6 @@ impl Member {
     pub(crate) fn set_busy(&self, is_busy: bool, now: Instant) {
         self.is_busy.store(is_busy, Relaxed);
         self.changed_at_micros.store(now.0.as_micros() as u64, Relaxed);
-        self.sender.set_blocked(false);
     }
 
     /// Whether it is running a command, and since when it has or has not been.

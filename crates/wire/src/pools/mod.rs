@@ -5,10 +5,8 @@
 //!
 //! - `members` works out which connections form one pool: those that have carried the same session.
 //! - `waiters` finds out whether a pool is *exhausted*, and then has its youngest waiters give their connections back.
-//! - `pauses` says how long their driver should wait before it comes again.
 
 mod members;
-mod pauses;
 mod waiters;
 
 use std::future::{Future, poll_fn};
@@ -54,20 +52,20 @@ impl Connection {
         })
         .await;
 
-        let now = worker.now().instant;
-        match &outcome {
-            Ok(()) if waiter.since.is_some() && !waiter.has_given_back => pools.note_served(&self.member, now),
-            Err(waybill_router::Error { cause, advice }) => {
-                let is_sent_back = match advice {
-                    Advice::RerunTransaction => cause.code == Code::WriteConflict,
-                    Advice::RepeatWrite => waiter.has_given_back,
-                    _ => false,
-                };
-                if is_sent_back {
-                    self.pause.set(pools.note_sent_back(&self.member, waiter.has_given_back, waiter.since, now));
-                }
-            }
-            Ok(()) => {}
+        let is_sent_back = outcome.as_ref().is_err_and(|error| match error.advice {
+            Advice::RerunTransaction => error.cause.code == Code::WriteConflict,
+            Advice::RepeatWrite => waiter.has_given_back,
+            _ => false,
+        });
+        if let Err(error) = &outcome
+            && error.advice == Advice::RerunTransaction
+            && error.cause.code == Code::NoSuchTransaction
+        {
+            self.pause.set(pools.again(&self.member, worker.now().instant));
+        }
+        if is_sent_back {
+            let (has_given_back, has_waited) = (waiter.has_given_back, waiter.since.is_some());
+            self.pause.set(pools.note_sent_back(&self.member, has_given_back, has_waited, worker.now().instant));
         }
         outcome
     }
@@ -103,13 +101,17 @@ impl Waiter<'_> {
 
     /// Returns whether the wait is to end now.
     fn poll_review(&mut self, context: &mut std::task::Context<'_>) -> bool {
-        /// A read that has been told to go on needs a round trip to do so.
+        /// A wait that has been ended may take a round trip to do so.
         const AFTER_ENDING: Duration = Duration::from_millis(50);
         let (Some(place), Some(since)) = (self.place, self.since) else { return false };
         let (Connection { host, member, .. }, mut ends) = (self.connection, false);
         while self.review.as_mut().is_none_or(|review| review.as_mut().poll(context) == Poll::Ready(())) {
             let span = match host.shared.pools.review(member, place, since, host.worker.now().instant) {
                 Verdict::ReviewAfter(span) => span,
+                Verdict::AbortHolders(senders) => {
+                    host.worker.abort_idle_from(&senders);
+                    AFTER_ENDING
+                }
                 Verdict::GiveBack => {
                     (ends, self.has_given_back) = (true, true);
                     AFTER_ENDING

@@ -67,7 +67,13 @@ impl Scan {
 
     fn watch(&self, operation: &mut Operation, kind: Kind, unwritten: Unwritten) -> Option<usize> {
         let now = operation.worker.now().instant;
-        operation.transaction_mut()?.watched_reads.note_read(kind, self.route.entry().id, unwritten, now)
+        operation.transaction_mut()?.watched_reads.note_read(
+            kind,
+            self.route.entry().id,
+            &self.plan.query,
+            unwritten,
+            now,
+        )
     }
 
     async fn lock_and_read(&mut self, operation: &mut Operation, kind: Kind) -> Result<Pages, Fault> {
@@ -97,19 +103,18 @@ impl Scan {
         };
         self.time = time;
 
-        let (now, mut bodies, mut contended) = (operation.worker.now().instant, Vec::new(), Vec::new());
+        let (now, mut bodies, mut locks) = (operation.worker.now().instant, Vec::new(), Vec::new());
         let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
         for (grant, group) in grants.into_iter().zip(groups) {
             if let Some(locked) = grant.locked.filter(|_| grant.time == time) {
                 bodies.extend(locked.documents.iter().map(|document| document.body.clone()));
-                contended
-                    .extend(locked.documents.iter().filter(|_| locked.contended).map(|it| (group, it.key.clone())));
+                locks.extend(locked.documents.iter().map(|document| (group, document.key.clone())));
                 transaction.copies.keep(self.route.reference(group), group, locked.documents, now);
             }
         }
         let unwritten = if bodies.is_empty() { Unwritten::Count(matched(&pages)) } else { Unwritten::Locked(bodies) };
         if let (Some(place), Some(transaction)) = (self.watch(operation, kind, unwritten), operation.transaction()) {
-            operation.worker.release_if_unused(transaction, (kind, place), contended);
+            operation.worker.release_if_unused(transaction, (kind, place), locks);
         }
         Ok(pages)
     }

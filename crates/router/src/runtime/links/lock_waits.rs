@@ -40,8 +40,11 @@ impl Links {
 
     /// Returns whether the wait is to end.
     pub(crate) fn note_lock_wait(&mut self, wait: LockWait) -> bool {
-        self.look.wait = Some(self.look.wait.map_or(wait, |earlier| earlier.min(wait)));
-        self.look.ending.is_some()
+        let ends = self.look.ending.is_some();
+        if !ends {
+            self.look.wait = Some(self.look.wait.map_or(wait, |earlier| earlier.min(wait)));
+        }
+        ends
     }
 
     /// For a request that has just been polled, and that its group has said is waiting for a lock.
@@ -58,9 +61,8 @@ impl Links {
         };
         let is_read = statements.first().is_some_and(|first| matches!(first.change, Change::Lock { .. }));
         let group = flight.group;
-        self.note_lock_wait(wait);
         match self.look.ending.clone() {
-            None => {}
+            None => _ = self.note_lock_wait(wait),
             Some(_) if is_read => self.look.reads.push((group, id)),
             Some(cause) => {
                 self.tell(group, RouterMessage::Cancel { id });
