@@ -69,3 +69,4 @@ A queue at the write cannot help them: the read is stale by then. A group rememb
 which that happened, and flags reads of them. The router then locks the document and reads again, before the client has
 seen anything. Throughput is that of an exclusive lock, but retries all but vanish and nobody starves.
 (Since then, [most reads that lead to a write](deferred-writes.md) lock at once, in one request.)
+(And [only a kind of read that leads to writes](readers-that-never-write.md) locks a contended document.)

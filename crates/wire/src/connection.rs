@@ -46,8 +46,8 @@ pub(crate) struct Connection {
     pub(crate) reply_memory: Cell<Option<ReplyMemory>>,
     pub(crate) tracker: Tracker,
     pub(crate) member: Arc<Member>,
-    /// The longest that its driver should pause, after the error that is being sent.
-    pub(crate) pause: Cell<Option<Duration>>,
+    /// The `baseBackoffMS` of the error that is being sent.
+    pub(crate) backoff: Cell<Option<Duration>>,
     /// The cluster time in the last reply.
     pub(crate) time_shown: Cell<Timestamp>,
     /// Of its latest command.
@@ -104,7 +104,7 @@ impl Connection {
             reply_memory: Cell::default(),
             tracker,
             member,
-            pause: Cell::default(),
+            backoff: Cell::default(),
             outcome,
             cost: CostMeter::default(),
             shape_key: Cell::default(),
@@ -139,7 +139,7 @@ impl Connection {
             host: _,
             id: _,
             reply_memory: _,
-            pause: _,
+            backoff: _,
             outcome: _,
             cost: _,
             shape_key: _,

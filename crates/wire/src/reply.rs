@@ -64,13 +64,12 @@ pub(crate) fn failure(reply: &mut Writer, cause: &Error, labels: &[&str]) {
     error_labels(reply, labels);
 }
 
-/// As `failure`, but a driver first pauses without a connection, for a random part of `pause`, and sends the command again.
+/// As `failure`, but a driver first pauses without a connection, for a random time, and sends the command again.
 /// A statement then finds that its transaction has been aborted, and so the rerun comes only after the pause.
-pub(crate) fn failure_with_pause(reply: &mut Writer, cause: &Error, labels: &[&str], pause: Duration) {
+pub(crate) fn failure_with_backoff(reply: &mut Writer, cause: &Error, labels: &[&str], backoff: Duration) {
     let others = labels.iter().copied().filter(|label| ![OVERLOADED, RETRYABLE].contains(label));
     failure(reply, cause, &others.chain([OVERLOADED, RETRYABLE]).collect::<Vec<_>>());
-    // A driver doubles this for its first retry.
-    reply.long("baseBackoffMS", pause.as_millis() as i64 / 2);
+    reply.long("baseBackoffMS", backoff.as_millis() as i64);
 }
 
 pub(crate) fn error_labels(reply: &mut Writer, labels: &[&str]) {

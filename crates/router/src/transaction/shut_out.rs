@@ -36,7 +36,7 @@ pub struct Peer {
 pub(crate) struct Client {
     pub(super) peer: Option<Arc<Peer>>,
     shut_out_at: Option<Instant>,
-    /// Absent while a statement runs.
+    /// Absent while a statement or the commit runs.
     pub(crate) sender: Option<Sender>,
 }
 

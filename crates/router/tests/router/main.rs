@@ -36,6 +36,7 @@ mod key_zones;
 mod late_answers;
 mod layers;
 mod livelocks;
+mod lock_waits;
 mod lookups;
 mod losses;
 mod medley;

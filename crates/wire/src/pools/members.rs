@@ -16,6 +16,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use waybill_protocol::{Instant, SessionId};
 use waybill_router::Sender;
 
+use super::pauses::Slots;
 use super::waiters::{Crowd, Queue};
 use crate::activity::lock;
 
@@ -26,14 +27,15 @@ const SESSIONS: usize = 1 << 14;
 pub(crate) struct Pools {
     /// Each has a pool's number, and then that number XORed with a session's hash, so that a torn pair matches nothing.
     sessions: Vec<[AtomicU64; 2]>,
-    pub(super) machines: Mutex<FxHashMap<IpAddr, Machine>>,
+    machines: Mutex<FxHashMap<IpAddr, Machine>>,
 }
 
 /// The clients at one address.
 #[derive(Default)]
-pub(super) struct Machine {
-    pub(super) pools: FxHashMap<u64, Pool>,
-    pub(super) crowd: Crowd,
+struct Machine {
+    pools: FxHashMap<u64, Pool>,
+    crowd: Crowd,
+    slots: Slots,
 }
 
 pub(super) struct Pool {
@@ -44,8 +46,8 @@ pub(super) struct Pool {
 
 /// One connection. Only its own thread changes it, but for `pool`.
 pub(crate) struct Member {
-    serial: u64,
-    pub(super) address: IpAddr,
+    pub(super) serial: u64,
+    address: IpAddr,
     pool: AtomicU64,
     is_busy: AtomicBool,
     /// When its latest command began or ended.
@@ -82,6 +84,7 @@ impl Pools {
         let machine = machines.get_mut(&member.address).expect("an open connection's address is listed");
         let pool = machine.pools.get_mut(&member.pool()).expect("an open connection has a pool");
         pool.members.remove(&member.serial).expect("a connection is in the pool that it names");
+        machine.crowd.waiters -= pool.queue.forget(member.serial);
         if pool.members.is_empty() {
             machine.pools.remove(&member.pool());
         }
@@ -103,6 +106,18 @@ impl Pools {
         if member.session.swap(hash, Relaxed) != hash && member.is_watched.swap(false, Relaxed) {
             self.note_taken(member, now);
         }
+    }
+
+    /// `None` unless the connection is open. Its unacknowledged writes may outlast it.
+    pub(super) fn with_pool<T>(
+        &self,
+        member: &Member,
+        act: impl FnOnce(&mut Pool, &mut Crowd, &mut Slots) -> T,
+    ) -> Option<T> {
+        let mut machines = lock(&self.machines);
+        let Machine { pools, crowd, slots } = machines.get_mut(&member.address)?;
+        let pool = pools.get_mut(&member.pool()).filter(|pool| pool.members.contains_key(&member.serial))?;
+        Some(act(pool, crowd, slots))
     }
 
     /// The smaller pool joins the larger, so a connection is moved only a few times.
@@ -130,7 +145,7 @@ impl Member {
         Arc::new(Self { serial, address, pool, is_busy, changed_at_micros, session, is_watched, backs_off, sender })
     }
 
-    pub(super) fn pool(&self) -> u64 {
+    fn pool(&self) -> u64 {
         self.pool.load(Relaxed)
     }
 

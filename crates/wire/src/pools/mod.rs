@@ -5,8 +5,12 @@
 //!
 //! - `members` works out which connections form one pool: those that have carried the same session.
 //! - `waiters` finds out whether a pool is *exhausted*, and then has its youngest waiters give their connections back.
+//! - `pauses` says how long their driver should wait before it comes again.
 
 mod members;
+mod pauses;
+#[cfg(test)]
+mod tests;
 mod waiters;
 
 use std::future::{Future, poll_fn};
@@ -19,8 +23,12 @@ use waybill_protocol::Instant;
 use waybill_router::{Advice, LockWait, Mode, Result};
 
 pub(crate) use self::members::{Member, Pools};
+use self::pauses::Setback;
 use self::waiters::{Place, Verdict};
 use crate::connection::Connection;
+
+/// A wait that ends in a conflict after so long has probably timed out.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 /// A command's part in its pool's queue, which it leaves when this is dropped.
 struct Waiter<'a> {
@@ -52,21 +60,18 @@ impl Connection {
         })
         .await;
 
-        let is_sent_back = outcome.as_ref().is_err_and(|error| match error.advice {
-            Advice::RerunTransaction => error.cause.code == Code::WriteConflict,
-            Advice::RepeatWrite => waiter.has_given_back,
-            _ => false,
+        let setback = outcome.as_ref().err().and_then(|error| match (error.advice, error.cause.code) {
+            (Advice::RerunTransaction | Advice::RepeatWrite, _) if waiter.has_given_back => Some(Setback::GaveBack),
+            (Advice::RerunTransaction, Code::WriteConflict) => Some(Setback::Conflict),
+            (Advice::RerunTransaction, Code::NoSuchTransaction) => Some(Setback::Aborted),
+            _ => None,
         });
-        if let Err(error) = &outcome
-            && error.advice == Advice::RerunTransaction
-            && error.cause.code == Code::NoSuchTransaction
-        {
-            self.pause.set(pools.again(&self.member, worker.now().instant));
+        let now = worker.now().instant;
+        if waiter.has_given_back || setback.is_some() && waiter.since.is_some_and(|since| now - since >= LONG_WAIT) {
+            pools.watch(&self.member, now);
         }
-        if is_sent_back {
-            let (has_given_back, has_waited) = (waiter.has_given_back, waiter.since.is_some());
-            self.pause.set(pools.note_sent_back(&self.member, has_given_back, has_waited, worker.now().instant));
-        }
+        self.backoff
+            .set(setback.filter(|_| self.member.backs_off()).and_then(|it| pools.backoff(&self.member, it, now)));
         outcome
     }
 
@@ -93,9 +98,9 @@ impl Waiter<'_> {
     fn take_place(&mut self, place: Option<Place>) {
         if place != self.place {
             let Connection { host, member, .. } = self.connection;
-            host.shared.pools.move_waiter(member, std::mem::replace(&mut self.place, place), place);
+            host.shared.pools.move_waiter(member, place, host.worker.now().instant);
             self.since.get_or_insert(host.worker.now().instant);
-            self.review = None;
+            (self.place, self.review) = (place, None);
         }
     }
 

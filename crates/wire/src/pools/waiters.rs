@@ -2,45 +2,46 @@
 //!
 //! A driver never says that its pool is at its limit, and a holder that cannot get a connection looks just like one that is
 //! thinking. So when all of a pool's connections have stood still for a while, one waiter is sent back as a *probe*. If another
-//! session takes its connection at once, the pool is *exhausted*, and for a while its waiters get only three quarters of it.
-//! Otherwise that one rerun is the whole cost, and the next probe needs twice as long a standstill.
+//! session takes its connection at once while the rest still stand, and that happens twice running, the pool is *exhausted*. For a while its
+//! waiters then get only three quarters of it. Otherwise that one rerun is the whole cost, and the next probe needs twice as long a standstill.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use waybill_protocol::Instant;
 use waybill_router::{LockWait, Sender};
 
-use super::members::{Machine, Member, Pool, Pools};
-use crate::activity::lock;
+use super::members::{Member, Pool, Pools};
 
 /// With fewer waiters than this at one address, a slow holder is far likelier than so small a pool.
 const CROWD: usize = 8;
 /// The standstill that calls for a probe: in a crowd, or in a pool that has been exhausted before.
 const STANDSTILL: Duration = Duration::from_millis(25);
 const STANDSTILL_OF_A_FEW: Duration = Duration::from_secs(1);
-/// If the pool has no idle transaction, only unrelated work can be waiting. An address has one such probe in this time.
+/// If the pool has no idle transaction, only unrelated work can be waiting for it.
 const STANDSTILL_WITHOUT_HOLDER: Duration = Duration::from_millis(200);
-/// After this long with nothing that can be sent back, the pool's idle transactions are aborted. Less does, once it has been exhausted.
+/// A pool that is still opening connections is not at its limit. But they may be another's, so they put a probe off by at most this.
+const GROWING_MAX: Duration = Duration::from_secs(1);
+/// And they void at most this many.
+const PROBES_WHILE_GROWING_MAX: u32 = 4;
+/// After this long with no waiter that can be sent back, the pool's idle transactions are aborted.
 const DEADLOCK: Duration = Duration::from_secs(5);
+const DEADLOCK_ONCE_EXHAUSTED: Duration = Duration::from_millis(200);
 /// How soon a connection must be taken. It doubles with each probe in vain, for a client that is far away or slow.
 const TAKEN_WITHIN: Duration = Duration::from_millis(10);
-const GROWING_MAX: Duration = Duration::from_millis(500);
+const SECOND_PROBE_WITHIN: Duration = Duration::from_millis(50);
 const DOUBLINGS_MAX: u32 = 6;
+const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const EXHAUSTED_FOR: Duration = Duration::from_secs(10);
 /// A new pool's connections have shared no session yet. So once one is exhausted, its address's others are probed at once, for this long.
 const SUSPECTED_FOR: Duration = Duration::from_millis(200);
-/// A connection that has been free for so long shows that nobody is waiting for one.
-const SPARE_AFTER: Duration = Duration::from_millis(100);
 /// Threads never wake each other, so each waiter looks for itself. Those that are next to go look most often.
 const REVIEWS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(200);
 const NEXT_TO_GO: usize = 32;
-const PAUSES: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(10);
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("K_{name}")).map_or(default, |it| it.parse().unwrap())
-}
 
 /// The last gives its connection back first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +53,7 @@ pub(super) struct Place {
 
 pub(super) enum Verdict {
     GiveBack,
-    /// The idle transactions of these connections.
+    /// The idle transactions of these connections are to be aborted.
     AbortHolders(Vec<Sender>),
     ReviewAfter(Duration),
 }
@@ -61,25 +62,30 @@ pub(super) enum Verdict {
 #[derive(Default)]
 pub(super) struct Queue {
     places: BTreeSet<Place>,
+    /// By connection.
+    place_of: FxHashMap<u64, Place>,
     exhausted_at: Option<Instant>,
     /// The probes since it was last found exhausted.
     probes: u32,
-    /// Until then, a watched connection that is taken shows the pool to be exhausted.
-    watched_until: Instant,
+    /// From when a connection was last given back, for as long as it counts as taken at once.
+    watched: Range<Instant>,
+    /// One has been, so until then a second probe needs no standstill.
+    suspected_until: Instant,
     survey: Option<Survey>,
 }
 
 /// What holds for all the pools at one address.
 #[derive(Default)]
 pub(super) struct Crowd {
-    waiters: usize,
-    until: Instant,
-    /// When a pool without an idle transaction may next be probed.
-    next_probe: Instant,
+    pub(super) waiters: usize,
     /// When its latest connection was opened.
     pub(super) opened_at: Instant,
-    /// See `SLOT`.
-    booked_until: Instant,
+    /// When a wait last ended, in a pool that was not exhausted.
+    moved_at: Instant,
+    suspected_until: Instant,
+    /// Of pools without an idle transaction, since one was last found exhausted or nobody was waiting.
+    probes: u32,
+    next_probe: Instant,
 }
 
 /// A look at all of a pool's connections, which its waiters share.
@@ -88,162 +94,165 @@ struct Survey {
     at: Instant,
     /// Absent if one is free.
     still_since: Option<Instant>,
-    has_spare: bool,
     has_idle_transaction: bool,
 }
 
 impl Pools {
-    pub(super) fn move_waiter(&self, member: &Member, from: Option<Place>, to: Option<Place>) {
-        let mut machines = lock(&self.machines);
-        // A command is dropped only after its connection has closed, and its pool may have gone with that.
-        let Some(Machine { pools, crowd, .. }) = machines.get_mut(&member.address) else { return };
-        let Some(Pool { queue, .. }) = pools.get_mut(&member.pool()) else { return };
-        crowd.waiters -= usize::from(from.is_some_and(|from| queue.places.remove(&from)));
-        crowd.waiters += usize::from(to.is_some_and(|to| queue.places.insert(to)));
+    pub(super) fn move_waiter(&self, member: &Member, to: Option<Place>, now: Instant) {
+        self.with_pool(member, |pool, crowd, _| {
+            if to.is_none() && !pool.is_exhausted(now) {
+                crowd.moved_at = now;
+            }
+            let queue = &mut pool.queue;
+            crowd.waiters -= queue.forget(member.serial);
+            crowd.waiters += usize::from(to.is_some());
+            queue.places.extend(to);
+            queue.place_of.extend(to.map(|to| (member.serial, to)));
+            if crowd.waiters == 0 {
+                crowd.probes = 0;
+            }
+        });
     }
 
     /// The waiter has been waiting `since` then.
     pub(super) fn review(&self, member: &Member, place: Place, since: Instant, now: Instant) -> Verdict {
-        let idly = Verdict::ReviewAfter(((now - since) / 2).clamp(TAKEN_WITHIN, *REVIEWS.end()));
-        let mut machines = lock(&self.machines);
-        let Some(Machine { pools, crowd, .. }) = machines.get_mut(&member.address) else { return idly };
-        let Some(pool) = pools.get_mut(&member.pool()) else { return idly };
-        let (size, places) = (pool.members.len(), &pool.queue.places);
-        let room = size - size.div_ceil(knob("DIV", 4) as usize);
-        if place.wait != LockWait::RepeatedWrite && pool.queue.is_exhausted(now) {
-            let excess = places.len().saturating_sub(room);
-            let behind = places.range(place..).skip(1).take(excess + NEXT_TO_GO).count();
-            return match (behind + room).checked_sub(places.len()) {
-                None => Verdict::GiveBack,
-                Some(margin) => Verdict::ReviewAfter(*REVIEWS.start() * (1 + margin.min(NEXT_TO_GO) as u32)),
-            };
-        }
-        if places.last() != Some(&place) {
-            return idly;
-        }
-        let Survey { still_since: Some(still_since), has_idle_transaction, .. } = pool.survey(now) else { return idly };
-        // A pool that is still opening connections is not at its limit. But they may be another pool's.
-        let still_since = still_since.max(crowd.opened_at.min(still_since + GROWING_MAX));
-        let (still_for, queue) = (now - still_since, &mut pool.queue);
-        let (was_exhausted, is_crowd) = (queue.exhausted_at.is_some(), crowd.waiters >= CROWD);
-        if place.wait == LockWait::RepeatedWrite {
-            let is_deadlocked = match was_exhausted {
-                true => still_for >= STANDSTILL_WITHOUT_HOLDER,
-                false => is_crowd && still_for >= DEADLOCK,
-            };
-            if !(is_deadlocked && has_idle_transaction && queue.probes == 0) {
-                return idly;
-            }
-            let senders = pool.members.values().map(|it| &it.sender).filter(|it| it.has_idle_transaction());
-            return Verdict::AbortHolders(senders.cloned().collect());
-        }
-        let standstill = match crowd.waiters {
-            _ if now < crowd.until && queue.probes == 0 => Duration::ZERO,
-            _ if has_idle_transaction && (was_exhausted || is_crowd) => STANDSTILL,
-            2.. if has_idle_transaction => STANDSTILL_OF_A_FEW,
-            _ if (was_exhausted || is_crowd) && queue.probes == 0 && now >= crowd.next_probe => {
-                STANDSTILL_WITHOUT_HOLDER
-            }
-            _ => return idly,
-        };
-        if still_for < standstill * (1 << queue.probes) {
-            return idly;
-        }
-        (queue.probes, crowd.next_probe) = (DOUBLINGS_MAX.min(queue.probes + 1), now + STANDSTILL_WITHOUT_HOLDER);
-        Verdict::GiveBack
+        let verdict = self.with_pool(member, |pool, crowd, _| match place.wait {
+            LockWait::Write | LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
+            _ if pool.queue.places.last() != Some(&place) => None,
+            LockWait::RepeatedWrite => pool.break_deadlock(crowd, now),
+            _ => pool.probe(crowd, now),
+        });
+        verdict.flatten().unwrap_or(Verdict::ReviewAfter(((now - since) / 2).clamp(TAKEN_WITHIN, *REVIEWS.end())))
     }
 
-    /// For a command that ends in a conflict, or `has_given_back`. Returns the longest that its driver should pause, if it is to.
-    ///
-    /// A wait that has timed out serves as a probe too. Nothing else does for a pool of one connection.
-    pub(super) fn note_sent_back(
-        &self,
-        member: &Member,
-        has_given_back: bool,
-        has_waited: bool,
-        now: Instant,
-    ) -> Option<Duration> {
-        let mut machines = lock(&self.machines);
-        let Machine { pools, crowd } = machines.get_mut(&member.address)?;
-        let Pool { queue, members } = pools.get_mut(&member.pool())?;
-        let is_alone = || now - member.state().1 >= STANDSTILL_OF_A_FEW && has_waited;
-        if has_given_back || is_alone() {
-            let within = TAKEN_WITHIN * (1 << queue.probes.saturating_sub(1));
-            queue.watched_until = now + if now < crowd.until { SUSPECTED_FOR } else { within };
+    /// For a connection that is being given back. So is one whose wait has timed out, which is the only probe that a pool of one gets.
+    pub(super) fn watch(&self, member: &Member, now: Instant) {
+        self.with_pool(member, |pool, crowd, _| {
+            if pool.is_exhausted(now) {
+                return;
+            }
+            let within = TAKEN_WITHIN * (1 << pool.queue.probes.saturating_sub(1));
+            pool.queue.watched = now..now + if now < crowd.suspected_until { SUSPECTED_FOR } else { within };
             member.is_watched.store(true, Relaxed);
-        }
-        (member.backs_off() && (has_given_back || queue.is_exhausted(now)))
-            .then(|| {
-                let small = members.len() > 1 && members.len() <= 4;
-                let slot = Duration::from_micros(if small { knob("SMALL", 8000) } else { knob("SLOT", 4000) });
-                crowd.booked_until = (crowd.booked_until.max(now) + slot).min(now + *PAUSES.end());
-                (crowd.booked_until - now + slot * crowd.waiters as u32 * knob("W", 0) as u32 / 2)
-                    .max(Duration::from_millis(knob("MIN", 20)))
-            })
-            .filter(|_| knob("PAUSE", 1) == 1)
+        });
     }
 
-    pub(super) fn again(&self, member: &Member, now: Instant) -> Option<Duration> {
-        let mut machines = lock(&self.machines);
-        let Machine { pools, crowd } = machines.get_mut(&member.address)?;
-        let Pool { queue, members } = pools.get_mut(&member.pool())?;
-        let room = members.len() - members.len().div_ceil(knob("DIV", 4) as usize);
-        (knob("AGAIN", 0) > 0 && member.backs_off() && queue.is_exhausted(now) && queue.places.len() >= room.max(1))
-            .then(|| {
-                crowd.booked_until =
-                    (crowd.booked_until.max(now) + Duration::from_micros(knob("AGAIN", 0))).min(now + *PAUSES.end());
-                (crowd.booked_until - now).max(Duration::from_millis(knob("MIN", 20))) / 2
-            })
-    }
-
-    /// Another session has taken a connection that was given back.
+    /// Another session has taken a connection that was being watched.
     pub(super) fn note_taken(&self, member: &Member, now: Instant) {
-        let mut machines = lock(&self.machines);
-        let Some(Machine { pools, crowd, .. }) = machines.get_mut(&member.address) else { return };
-        if let Some(pool) = pools.get_mut(&member.pool())
-            && now <= pool.queue.watched_until
-            && !pool.survey(now).has_spare
-        {
-            if pool.queue.exhausted_at.replace(now).is_none() {
-                crowd.until = now + SUSPECTED_FOR;
+        self.with_pool(member, |pool, crowd, _| {
+            // If anything else has moved, that may be why the session has come.
+            let has_stood =
+                |other: &Member| matches!(other.state(), (true, since) if since <= pool.queue.watched.start);
+            let mut others = pool.members.values().filter(|other| other.serial != member.serial);
+            if now > pool.queue.watched.end || !others.all(|other| has_stood(other)) {
+                return;
             }
-            pool.queue.probes = 0;
-        }
+            let queue = &mut pool.queue;
+            let is_new = queue.exhausted_at.is_none() && now >= crowd.suspected_until;
+            if is_new && now - crowd.opened_at < STANDSTILL && queue.probes <= PROBES_WHILE_GROWING_MAX {
+                return;
+            }
+            if now >= queue.suspected_until.max(crowd.suspected_until) {
+                queue.suspected_until = now + SECOND_PROBE_WITHIN;
+                return;
+            }
+            if queue.exhausted_at.replace(now).is_none() {
+                crowd.suspected_until = now + SUSPECTED_FOR;
+            }
+            (queue.probes, crowd.probes) = (0, 0);
+        });
     }
 }
 
 impl Pool {
+    pub(super) fn is_exhausted(&self, now: Instant) -> bool {
+        self.queue.exhausted_at.is_some_and(|at| now < at + EXHAUSTED_FOR)
+    }
+
+    /// Whether another waiter would be one too many, while it is exhausted.
+    pub(super) fn is_full(&self) -> bool {
+        self.queue.places.len() >= self.room().max(1)
+    }
+
+    /// How many waiters it may have while it is exhausted.
+    fn room(&self) -> usize {
+        self.members.len() - self.members.len().div_ceil(4)
+    }
+
+    fn ration(&self, place: Place) -> Verdict {
+        let (places, room) = (&self.queue.places, self.room());
+        let behind = places.range(place..).skip(1).take(places.len().saturating_sub(room) + NEXT_TO_GO).count();
+        match (behind + room).checked_sub(places.len()) {
+            None => Verdict::GiveBack,
+            Some(margin) => Verdict::ReviewAfter(*REVIEWS.start() * (1 + margin.min(NEXT_TO_GO) as u32)),
+        }
+    }
+
+    fn probe(&mut self, crowd: &mut Crowd, now: Instant) -> Option<Verdict> {
+        let Survey { still_since, has_idle_transaction, .. } = self.survey(now);
+        let (still_since, queue) = (still_since?, &mut self.queue);
+        let growing_max = if queue.exhausted_at.is_some() { Duration::ZERO } else { GROWING_MAX };
+        let still_for = now - still_since.max(crowd.opened_at.min(still_since + growing_max));
+        if now >= queue.watched.end + PROBES_REMEMBERED_FOR {
+            queue.probes = 0;
+        }
+        let is_likely = queue.exhausted_at.is_some() || crowd.waiters >= CROWD;
+        if now < queue.suspected_until || now < crowd.suspected_until && queue.probes == 0 {
+            // It needs no standstill.
+        } else if has_idle_transaction {
+            let standstill = if is_likely { STANDSTILL } else { STANDSTILL_OF_A_FEW };
+            ((is_likely || crowd.waiters > 1) && still_for >= standstill * (1 << queue.probes)).then_some(())?;
+        } else {
+            let is_due = now >= crowd.next_probe && still_for >= STANDSTILL_WITHOUT_HOLDER * (1 << queue.probes);
+            // A new connection looks like a pool of its own, and in a queue that is moving it will soon be free.
+            let is_stuck = self.members.len() >= CROWD || now - crowd.moved_at >= STANDSTILL_WITHOUT_HOLDER;
+            (is_likely && is_due && is_stuck).then_some(())?;
+            crowd.next_probe = now + STANDSTILL_WITHOUT_HOLDER * (1 << crowd.probes);
+            crowd.probes = DOUBLINGS_MAX.min(crowd.probes + 1);
+        }
+        (queue.probes, queue.watched) = (DOUBLINGS_MAX.min(queue.probes + 1), now..now);
+        Some(Verdict::GiveBack)
+    }
+
+    /// A probe that was in vain has shown that the holder could have a connection.
+    fn break_deadlock(&mut self, crowd: &Crowd, now: Instant) -> Option<Verdict> {
+        let Survey { still_since, has_idle_transaction, .. } = self.survey(now);
+        let is_deadlocked = match self.queue.exhausted_at {
+            Some(_) => now - still_since? >= DEADLOCK_ONCE_EXHAUSTED,
+            None => now - still_since? >= DEADLOCK && crowd.waiters >= CROWD,
+        };
+        let senders = self.members.values().map(|member| &member.sender).filter(|it| it.has_idle_transaction());
+        (is_deadlocked
+            && has_idle_transaction
+            && (self.queue.probes == 0 || now >= self.queue.watched.end + PROBES_REMEMBERED_FOR))
+            .then(|| Verdict::AbortHolders(senders.cloned().collect()))
+    }
+
     fn survey(&mut self, now: Instant) -> Survey {
         let recent = self.queue.survey.filter(|survey| now < survey.at + *REVIEWS.start());
         *self.queue.survey.insert(recent.unwrap_or_else(|| {
-            let mut survey = Survey {
-                at: now,
-                still_since: Some(Instant::default()),
-                has_spare: false,
-                has_idle_transaction: false,
-            };
-            for member in self.members.values() {
-                let (is_busy, since) = member.state();
-                survey.still_since = survey.still_since.filter(|_| is_busy).map(|latest| latest.max(since));
-                survey.has_idle_transaction |= member.sender.has_idle_transaction();
-                if !is_busy && now >= since + SPARE_AFTER {
-                    return Survey { has_spare: true, ..survey };
-                }
-            }
-            survey
+            let busy_since = |member: &Arc<Member>| Some(member.state()).filter(|state| state.0).map(|state| state.1);
+            let still_since =
+                self.members.values().try_fold(Instant::default(), |latest, it| Some(latest.max(busy_since(it)?)));
+            let has_idle_transaction =
+                still_since.is_some() && self.members.values().any(|it| it.sender.has_idle_transaction());
+            Survey { at: now, still_since, has_idle_transaction }
         }))
     }
 }
 
 impl Queue {
-    fn is_exhausted(&self, now: Instant) -> bool {
-        self.exhausted_at.is_some_and(|at| now < at + EXHAUSTED_FOR)
+    /// For a connection that has closed. Returns how many places it had.
+    pub(super) fn forget(&mut self, connection: u64) -> usize {
+        self.place_of.remove(&connection).map_or(0, |place| self.places.remove(&place).into())
     }
 
     pub(super) fn absorb(&mut self, other: Self) {
         self.places.extend(other.places);
+        self.place_of.extend(other.place_of);
         self.exhausted_at = self.exhausted_at.max(other.exhausted_at);
-        self.watched_until = self.watched_until.max(other.watched_until);
+        self.watched = std::cmp::max_by_key(self.watched.clone(), other.watched, |watched| watched.end);
+        self.suspected_until = self.suspected_until.max(other.suspected_until);
         (self.probes, self.survey) =
             (if self.exhausted_at.is_some() { 0 } else { self.probes.max(other.probes) }, None);
     }
