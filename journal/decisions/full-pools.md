@@ -43,7 +43,8 @@ The second row had a stable bad state. Commands that queue in the driver are not
 | One probe is taken at once | Python with a pool of 400 made 743 runs for 300. The pool was still opening connections |
 | The same, once no connection has been opened lately | 522 runs. The next commit took the probe's connection |
 | Two probes running | 303 runs. But `waybill bench --workload contended --clients 300` had 2,557 reruns, against 299 before. A slow commit stood for a standstill, and its end brought the takers |
-| **Two, while nothing else in the pool moves** | 301 runs; 300 and 301 reruns |
+| Two, while nothing else in the pool moves | 300 reruns. But Python and Java sometimes made 632 and 711 runs, when a pause in the client ended with a burst |
+| **The same, and no connection is opened meanwhile** | 300 or 301 runs, in six tries |
 
 We had guessed that a connection taken within 10 ms would be rare by chance. But a standstill and its end have common causes.
 
@@ -56,4 +57,28 @@ They cannot be given a transient error. In MongoDB they keep their connections u
 - *Any other write stays,* and the holder is aborted instead, which it may always be. Without a probe there is no proof that the pool is full, so that takes 5 s and eight waiters.
 - *A read that waits for its locks* is promised not to fail, so its group is asked to let it go on without them.
 
-RESULTS
+## Where it stands
+
+Single runs, as above, with a load average of 30 to 45. The time includes opening the connections. An unrelated read was made every 50 ms.
+
+| 300 transactions, default pool | Go | Node | Python | Java |
+|---|--:|--:|--:|--:|
+| One router, s | 1.5 | 2.2 | 2.0 | 2.0 |
+| Two routers, s | 1.6 | 2.0 | 2.4 | 2.0 |
+| The longest unrelated read, ms | 63 | 400 | 362 | 216 |
+
+In two earlier rounds, beside a benchmark or another such crowd, Node, Python and Java took 2.5 to 3.9 s, and Go once 4.4. So the aim of 3 s is met only while the machine has some room.
+
+| Other crowds | Seconds |
+|---|--:|
+| Go, with a pool of 10; of 2 | 2.0; 4.7 |
+| Go, four processes of 300 | 10.6 |
+| 3,000 transactions: Go; Python, through two routers | 20; 28 |
+| Python, five busy documents | 2.1 |
+| Python, behind a holder that is idle for 3 s. The longest unrelated read took 0.3 s | 5.4 |
+| Python, 30 transactions among 270 plain `findAndModify`s; among `updateMany`s | 1.4; 5.5 |
+| Python with `retryWrites=false`, which takes no pause | 6.9 |
+
+Bookings beyond 3 s count three times. Without that, Python's 3,000 used up its processor, and 20 committed in 40 s. It costs the four processes about 3 s.
+
+Large pools are as they were. Over six rates from 340 to 450, `waybill-sim --busy-item` passed 330 moves a second with 21.6% reruns before, and 330 with 22.0% after. `waybill bench --workload contended` had 63 reruns with 64 clients, before and after.
