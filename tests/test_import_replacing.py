@@ -266,3 +266,28 @@ def test_old_duplicates_of_a_shard_key_pass_its_prepare_unique(own, client, tmp_
     waybill("export", "--uri", own.uri, "--out", tmp_path, "--db", "shop")
     waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
     assert sorted(ids(db.invoices.find())) == [1, 2] and db.invoices.index_information()["number_1"]["prepareUnique"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--stop-on-error"]])
+def test_an_import_keeps_its_dumps_duplicates_but_doubles_no_key_of_an_application(own, client, tmp_path, flags):
+    pallets, key = client.shop.pallets, [("warehouse", 1), ("bay", 1)]
+    pallets.create_index(key)
+    client.admin.command("shardCollection", pallets.full_name, key={"warehouse": 1})
+    pallets.insert_many({"_id": id, "warehouse": 1, "bay": bay} for id, bay in enumerate([1, 1, 1, 2]))
+    waybill("export", "--uri", own.uri, "--db", "shop", "--out", tmp_path / "unprepared")
+    client.shop.command("collMod", "pallets", index={"keyPattern": dict(key), "prepareUnique": True})
+    waybill("export", "--uri", own.uri, "--db", "shop", "--out", tmp_path / "prepared")
+
+    def bays_after(dump, uri, succeeds):
+        pallets.delete_many({})
+        waybill("import", "--uri", uri, "--from", tmp_path / dump, *flags, succeeds=succeeds)
+        return [pallet["bay"] for pallet in pallets.find()]
+
+    def take_key(name, _command, _frame):
+        if name == "insert":
+            pallets.replace_one({"_id": "live", "warehouse": 1}, {"warehouse": 1, "bay": 2}, upsert=True)
+
+    assert sorted(bays_after("prepared", own.uri, True)) == [1, 1, 1, 2]
+    assert bays_after("unprepared", own.uri, False).count(1) == 1
+    with relay(own, take_key) as uri:
+        assert bays_after("prepared", uri, False).count(2) == 1

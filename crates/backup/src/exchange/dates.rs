@@ -16,6 +16,8 @@ const OFFSET: &str = "%z";
 const ZONE_NAME: &str = "%Z";
 /// One column may hold several of these, as PostgreSQL's has `-07` beside `+05:30`.
 const OFFSET_FORMS: [&str; 6] = ["%:::z", "%z", "Z", "UTC", "GMT", "z"];
+/// North America's zones, as they are named when summer time is left unsaid.
+const SHORT_ZONES: [&str; 4] = ["ET", "CT", "MT", "PT"];
 
 #[rustfmt::skip]
 pub(super) const GO: Parts = &[
@@ -99,7 +101,7 @@ fn translate(mut layout: &str, parts: Parts) -> Result<String> {
             layout = after_fraction(layout);
         }
     }
-    let names_zone = |word: &&str| word.len() >= 3 && !["UTC", "GMT"].contains(word);
+    let names_zone = |word: &&str| word.len() >= 3 && !["UTC", "GMT"].contains(word) || SHORT_ZONES.contains(word);
     let zone = literal.split(|it: char| !it.is_ascii_uppercase()).find(names_zone);
     if let Some(unknown) = zone.or(literal.matches(|it| ('1'..='9').contains(&it)).next()) {
         bail!("{unknown} in its layout is no part of a date, and could hide an offset; {advice}");
@@ -148,7 +150,7 @@ mod tests {
 
     #[test]
     fn no_zone_is_taken_for_utc() {
-        for zone in ["+02:00", "+05", "-05:00", "+07:00", "-08", " CET"] {
+        for zone in ["+02:00", "+05", "-05:00", "+07:00", "-08", " CET", " ET", " PT"] {
             assert!(DateLayout::new(&format!("2006-01-02 15:04{zone}"), GO).is_err(), "{zone}");
         }
         assert!(DateLayout::new("yyyy-MM-dd HH:mm+02:00", MICROSOFT).is_err());

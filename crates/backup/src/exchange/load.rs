@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Cap, Code, field};
+use waybill_document::{Cap, Code, Collation, field};
 
 use crate::client::{Batch, Client, InsertMode, Refusal, code_of};
 use crate::definition::{Definition, PREPARE_UNIQUE, ShardKeys};
@@ -32,7 +32,7 @@ pub(super) struct Load<'a> {
     /// As the cluster listed it at the start.
     target: Definition,
     is_new: bool,
-    /// The dump's collection was sharded, and only its documents can have taken an `_id`.
+    /// The dump's collection was sharded, and this one was empty, with no rule for keys that the dumped one lacked.
     may_have_twins: bool,
     batch: Batch,
     positions: Vec<Position>,
@@ -92,7 +92,7 @@ impl Loader<'_> {
         }
         let may_have_twins = self.has_dumped_keys
             && definition.shard_key.is_some()
-            && (is_new || target.count(client).is_ok_and(|count| count == 0));
+            && (is_new || !has_own_key_rules(&target, definition)? && target.count(client).is_ok_and(|it| it == 0));
         Ok(Some(Load {
             loader: self,
             namespace,
@@ -159,7 +159,7 @@ impl Load<'_> {
         let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
         let refusals = client.insert(names, batch, mode)?;
         // The index of a shard key is made first, and may be younger than some duplicates.
-        let is_prepared = self.definition.indexes.iter().any(|index| field(index, PREPARE_UNIQUE).is_some());
+        let is_prepared = prepared_indexes(&self.definition).next().is_some();
         let may_be_twin =
             |(_, it): &(usize, Refusal)| it.is_of_a_taken_id() || is_prepared && it.code == Code::DuplicateKey.0;
         if !self.may_have_twins || !refusals.iter().any(may_be_twin) || !client.is_waybill()? {
@@ -169,6 +169,12 @@ impl Load<'_> {
             true => Vec::from_iter(refusals[0].0..batch.documents.len()),
             false => refusals.iter().map(|(place, _)| *place).collect(),
         };
+        // `allowTwins` checks neither a prepared key nor a collated `_id`, so their holders must be the dump's own documents.
+        let loaded = self.loaded + (batch.documents.len() - places.len()) as u64;
+        let has_unchecked_keys = is_prepared || Collation::of_options(&self.target.options)?.is_some();
+        if has_unchecked_keys && self.target.count(client)? > loaded {
+            return Ok(refusals);
+        }
         let mut rest = Batch::default();
         places.iter().for_each(|&place| rest.push(batch.documents[place].clone()));
         match client.insert(names, &rest, InsertMode { restores: true, ..mode }) {
@@ -230,6 +236,21 @@ impl Load<'_> {
         }
         Ok(Loaded { documents: if now.has_expiry() { 0 } else { loaded }, uuid: now.uuid, is_whole })
     }
+}
+
+fn prepared_indexes(definition: &Definition) -> impl Iterator<Item = &RawDocumentBuf> {
+    definition.indexes.iter().filter(|index| field(index, PREPARE_UNIQUE).is_some())
+}
+
+/// Whether the `target` has a collation or a prepared index that the `dumped` documents were never held to.
+fn has_own_key_rules(target: &Definition, dumped: &Definition) -> Result<bool> {
+    let is_dumped = |index: &RawDocumentBuf| {
+        let options = ["key", "collation", "partialFilterExpression", "sparse"];
+        prepared_indexes(dumped).any(|it| options.iter().all(|option| field(it, option) == field(index, option)))
+    };
+    let collation = Collation::of_options(&target.options)?;
+    Ok(collation.is_some() && collation != Collation::of_options(&dumped.options)?
+        || !prepared_indexes(target).all(is_dumped))
 }
 
 /// Gives a collection the documents of another, and its own indexes.
