@@ -42,12 +42,15 @@ fn reserve(cluster: &mut Cluster, groups: &[GroupId], end: u64, state: Reservati
     let session = numbered(2).session;
     cluster.pass(100);
     for &group in groups {
+        let mut rows = 0;
         for claim_replica in ClaimReplica::bucket_of(session) {
             let claim = [&b"u"[..], &(claim_replica.index() as u16).to_be_bytes(), &session.0].concat();
             if cluster.store_of(group).get(Table::Records, &claim).unwrap().is_some() {
                 cluster.put_record(group, &[&claim[..], &[0]].concat(), &value);
+                rows += 1;
             }
         }
+        assert!(rows > 0, "{group:?} has no claim of the session to put a reservation beside");
     }
 }
 
