@@ -124,6 +124,7 @@ impl Operation {
             // A document with no valid key, which only an earlier release can have stored, counts as having the least.
             let owner =
                 |document: &Document| route.owner(trusted(document)).unwrap_or(route.entry().layout.ranges[0].group);
+            let is_first = resume.is_none();
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
             let (mut pages, mut pacer) = (0, self.worker.pacer());
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
@@ -151,6 +152,9 @@ impl Operation {
             if time < ddl.reconcile(GroupId::CATALOG).await?.max(ddl.reconcile(group).await?) {
                 let message = "an operator has vouched for a disk since this snapshot was taken";
                 return Err(Cause::new(Code::SnapshotUnavailable, message));
+            }
+            if is_first {
+                ddl.check_had_its_ranges(group, route.entry(), time).await?;
             }
             Ok(gathered)
         })

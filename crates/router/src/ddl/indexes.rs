@@ -47,7 +47,7 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| {
             loop {
                 let route = worker.load_existing(namespace).await?;
-                let chosen = match worker.choose_droppable(route.entry(), &which) {
+                let chosen = match worker.choose_droppable(route.entry(), &which).await {
                     Err(refusal) => return worker.tell_rules(route.entry()).await.and(Err(refusal)),
                     Ok(chosen) => chosen,
                 };
@@ -98,10 +98,13 @@ impl Ddl {
         }
     }
 
-    fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
+    async fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
         let chosen = entry.choose_indexes(which)?;
         // A restore replaces the index that sharding has made by the backup's own.
-        if !self.is_tool() && entry.loses_key_index(&entry.without_indexes(&chosen))? {
+        if !self.is_tool()
+            && entry.loses_key_index(&entry.without_indexes(&chosen))?
+            && !self.are_broken(entry, &chosen).await?
+        {
             let message = "Cannot drop the only compatible index for this collection's shard key";
             return Err(Cause::new(Code::CannotDropShardKeyIndex, message));
         }

@@ -139,6 +139,79 @@ fn a_unique_index_that_the_old_disk_breaks_stays_and_stops_that_groups_writes() 
 }
 
 #[test]
+fn an_index_that_was_made_unique_since_the_old_disk_is_built_again() {
+    for has_duplicate in [false, true] {
+        let mut cluster = Cluster::new(1);
+        (0..=i32::from(has_duplicate)).for_each(|id| put(&mut cluster, 0, rawdoc! { "_id": id, "label": 0 }));
+        index(&mut cluster, rawdoc! { "key": { "label": 1 }, "name": "label" }).unwrap();
+        forgetting(&mut cluster, G0, |cluster| {
+            let delete = WriteOp::Delete { query: query(rawdoc! { "_id": 1 }), multi: false, image: false };
+            cluster.run(0, async |it| it.write(delete).await).unwrap();
+            let choice = IndexChoice::Names(vec!["label".into()]);
+            cluster.run(0, async |it| it.begin().await?.make_index_unique(STOCK, choice).await).unwrap();
+        });
+        let again = cluster.run(1, async |it| it.write(insert(rawdoc! { "_id": 2, "label": 0 })).await);
+        assert_eq!(
+            again.unwrap_err().cause.code,
+            if has_duplicate { Code::IndexBuildAborted } else { Code::DuplicateKey }
+        );
+        for _ in 0..3 {
+            assert_eq!(ids(&mut cluster, 1, rawdoc! { "label": 0 }), Vec::from_iter(0..=i32::from(has_duplicate)));
+        }
+    }
+}
+
+#[test]
+fn a_group_that_was_once_vouched_for_builds_no_index_again_that_it_has_tried() {
+    let mut cluster = Cluster::new(1);
+    let documents = (0..20_000).map(|id| insert(rawdoc! { "_id": id, "label": id })).collect();
+    cluster.run(0, async |client| client.write_all(documents, true).await).unwrap();
+    index(&mut cluster, rawdoc! { "key": { "label": 1 }, "name": "label" }).unwrap();
+    forgetting(&mut cluster, G0, |_| {});
+    let choice = IndexChoice::Names(vec!["label".into()]);
+    cluster.run(0, async |it| it.begin().await?.make_index_unique(STOCK, choice).await).unwrap();
+    let mut hinted = find(rawdoc! { "label": 7 });
+    hinted.query.hint = Some(bytes(rawdoc! { "hint": "label" }));
+    assert_eq!(cluster.run(0, async |it| it.find(hinted).await).unwrap().len(), 1);
+}
+
+#[test]
+fn a_shard_keys_index_can_be_dropped_only_while_a_vouched_disk_breaks_it() {
+    let mut cluster = Cluster::new(1);
+    let unique = || rawdoc! { "key": { "label": 1 }, "name": "label", "unique": true };
+    let delete = || WriteOp::Delete { query: query(rawdoc! { "_id": 1, "label": 0 }), multi: false, image: false };
+    let drop_index = |cluster: &mut Cluster| {
+        let choice = IndexChoice::Names(vec!["label".into()]);
+        cluster.run(0, async |it| it.begin().await?.drop_indexes(STOCK, choice).await).map_err(|it| it.cause.code)
+    };
+    (0..2).for_each(|id| put(&mut cluster, 0, rawdoc! { "_id": id, "label": 0 }));
+    forgetting(&mut cluster, G0, |cluster| {
+        cluster.run(0, async move |it| it.write(delete()).await).unwrap();
+        index(cluster, unique()).unwrap();
+        let key = bytes(rawdoc! { "label": 1 });
+        cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, true).await).unwrap();
+    });
+    cluster.run(0, async move |it| it.write(delete()).await).unwrap();
+    drop_index(&mut cluster).unwrap();
+    index(&mut cluster, unique()).unwrap();
+    put(&mut cluster, 0, rawdoc! { "_id": 2, "label": 2 });
+    assert_eq!(drop_index(&mut cluster), Err(Code::CannotDropShardKeyIndex));
+}
+
+#[test]
+fn no_backup_leaves_out_a_range_that_a_vouched_disk_lacks() {
+    let mut cluster = Cluster::new(3).with_pallets();
+    forgetting(&mut cluster, G1, |cluster| move_site(cluster, 0, "g1"));
+    let refused = hold(&mut cluster);
+    assert_eq!(backed_up(&mut cluster, refused).unwrap_err().cause.code, Code::RangeLost);
+    cluster.accept_loss("g1").unwrap();
+    assert_eq!(backed_up(&mut cluster, refused).unwrap_err().cause.code, Code::SnapshotUnavailable);
+    let accepted = hold(&mut cluster);
+    move_site(&mut cluster, 1, "g2");
+    assert_eq!(backed_up(&mut cluster, accepted).unwrap(), 2);
+}
+
+#[test]
 fn no_duplicate_gets_in_while_a_unique_index_is_built_again() {
     let mut cluster = Cluster::new(1);
     let documents = (0..20_000).map(|id| insert(rawdoc! { "_id": id, "label": id })).collect();

@@ -90,6 +90,12 @@ pub(crate) enum Build {
     Failed(Error),
 }
 
+impl Build {
+    pub(crate) fn from_start(collection: CollectionId, since: Timestamp) -> Self {
+        Self::Running { since, next: Bytes::copy_from_slice(&keys::collection_prefix(collection)), takeovers: 0 }
+    }
+}
+
 impl Index {
     pub(crate) fn candidate(&self) -> Candidate<'_> {
         Candidate { spec: &self.spec, multikey: self.state.multikey, contents: self.contents.as_deref() }

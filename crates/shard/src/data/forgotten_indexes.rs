@@ -4,17 +4,32 @@
 //! away. If the old documents break it, that lasts until an operator drops the index.
 
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Change, EntryCopy, IndexId, Term, Write};
+use waybill_protocol::{Change, EntryCopy, IndexId, Term, Timestamp, Write};
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, fail};
 use crate::base::keys;
 use crate::base::wait::Wait;
-use crate::data::collections::{Build, CollectionState};
+use crate::data::collections::{Build, CollectionState, Index};
 use crate::env::Env;
 use crate::log::Log;
 
 const BUILD_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// The indexes that `next` makes unique in place, though this disk never finished their trial. They must be built again. One that
+/// has failed is left as it is, since writes have not kept its entries.
+pub(crate) fn untried(env: &Env, held: &CollectionState, next: &CollectionState) -> Vec<IndexId> {
+    let was_tried = |index: &Index| {
+        held.indexes.iter().any(|trial| trial.spec.is_spare_of(&index.spec) && trial.is_ready_at(Timestamp::MAX))
+    };
+    let is_untried = |index: &&Index| {
+        env.term().was_vouched_since(Term(0))
+            && !index.spec.is_unique()
+            && next.index(index.id).is_some_and(|it| it.spec.is_unique() && !was_tried(it))
+            && !matches!(index.state.build, Build::Failed(_))
+    };
+    held.indexes.iter().filter(is_untried).map(|index| index.id).collect()
+}
 
 /// Deletions pass, since they are how an operator removes the duplicates.
 pub(crate) fn admit_write(

@@ -2,9 +2,10 @@
 //!
 //! Invariant: a range is on record as lost before its group serves it, so that `restore --lost-group` fills it.
 
-use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
-use waybill_document::Code;
-use waybill_protocol::{GroupId, Term, VersionGate, request};
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges, SystemCollection};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{GroupId, Install, Term, Timestamp, VersionGate, request};
 
 use crate::ddl::Ddl;
 use crate::error::Cause;
@@ -50,6 +51,31 @@ impl Ddl {
         let mut vouched = entry.layout.groups();
         vouched.retain(|&group| self.term(group).was_vouched_since(Term(0)));
         self.call_each(&vouched, |_| entry.install()).all().await
+    }
+
+    /// For a backup, whose reads name no definition that the group could refuse. `entry` is the catalog's at `time`, which is later
+    /// than any vouching for the group.
+    pub(crate) async fn check_had_its_ranges(
+        &self,
+        group: GroupId,
+        entry: &CollectionEntry,
+        time: Timestamp,
+    ) -> Result<(), Cause> {
+        if !self.term(group).was_vouched_since(Term(0)) || !entry.is_served() || entry.moves.past.is_empty() {
+            return Ok(());
+        }
+        // An acceptance raises that time, but so does the trimming of the list of moves.
+        if self.call(group, Install::of(entry.definition()), None).await?.collection.placed_at <= time {
+            return Ok(());
+        }
+        let then = self.read_catalog_at(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }, time).await?;
+        let losses =
+            then.first().map(|it| GroupEntry::from_document(trusted(it))).transpose()?.map_or(0, |it| it.losses);
+        if self.load_groups().await?.iter().any(|listed| listed.id == group && listed.losses > losses) {
+            let message = "an operator has accepted the loss of a range since this snapshot was taken";
+            return Err(Cause::new(Code::SnapshotUnavailable, message));
+        }
+        Ok(())
     }
 }
 
