@@ -121,6 +121,15 @@ impl Writes {
         self.walk_expired(elder, false, bar, bookmark("idle_sessions")).await
     }
 
+    /// For a group whose disk is from before it was given them. Nothing may say any longer which groups were its donors.
+    pub(crate) async fn pass_on_receipts_again(&self, namespace: &str, to: GroupId) -> Result<(), Cause> {
+        let mut others = self.listed_groups().await?;
+        others.retain(|&group| group != to);
+        self.pass_on_receipts(Some(namespace), &others, &[to]).await?;
+        let bar = async |ids| self.call(to, request::BarExpired(ids), None).await.map(drop);
+        try_join_all(others.iter().map(|&other| self.walk_expired(other, false, &bar, None))).await.map(drop)
+    }
+
     /// A group that is listed too late to be told will be given what its elder was told.
     async fn tell_every_group(&self, tell: impl AsyncFn(&[GroupId]) -> Result<(), Cause>) -> Result<(), Cause> {
         let mut told = Vec::new();

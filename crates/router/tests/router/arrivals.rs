@@ -164,6 +164,19 @@ fn a_group_that_lacks_a_range_refuses_only_that_collection_until_the_loss_is_acc
 }
 
 #[test]
+fn a_write_whose_document_left_a_lost_range_is_not_run_again() {
+    let mut cluster = Cluster::new(3).with_pallets();
+    let send = async |it: Client| it.retryable(id(1)).write(insert(rawdoc! { "_id": 7, "site": 0 })).await;
+    cluster.run(0, send).unwrap();
+    let leave = update(rawdoc! { "_id": 7, "site": 0 }, rawdoc! { "$set": { "site": 2 } }, false, false);
+    cluster.run(0, async |it| it.retryable(id(2)).write(leave).await).unwrap();
+    forgetting(&mut cluster, G1, |cluster| move_site(cluster, 0, "g1"));
+    cluster.accept_loss("g1").unwrap();
+    cluster.run(1, send).unwrap();
+    assert_eq!(cluster.read_all(), Ok(vec![1, 2, 7]));
+}
+
+#[test]
 fn an_acceptance_covers_no_later_move_and_ends_earlier_snapshots() {
     let mut cluster = Cluster::new(3).with_pallets();
     let mut earlier = None;

@@ -1,6 +1,7 @@
 //! Giving up the ranges that a vouched disk is too old to have. Until then its group refuses their collections.
 //!
-//! Invariant: a range is on record as lost before its group serves it, so that `restore --lost-group` fills it.
+//! Invariant: a range is on record as lost before its group serves it, so that `restore --lost-group` fills it. And the group has
+//! been given again the receipts that came with the range, since a write's effect may have left the range before it was lost.
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges, SystemCollection};
@@ -30,6 +31,7 @@ impl Ddl {
             let Some(entry) = self.whole_or_later(listed).await? else { continue };
             let keys = self.transfer(group, request::FindLostRanges(entry.definition().into())).await?;
             if let Some(ranges) = LostRanges::among(&entry.layout, group, &keys)? {
+                self.pass_on_receipts_again(&entry.namespace, group).await?;
                 let (group, namespace) = (GroupEntry::name_of(group), &entry.namespace);
                 tracing::warn!(group, namespace, "the loss of a range is being accepted: put it back from a backup");
                 let through = self.tick().max(entry.moved_at());
