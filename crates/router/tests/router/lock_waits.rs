@@ -102,6 +102,22 @@ fn a_write_is_sent_back_only_once_whichever_router_it_comes_through() {
 }
 
 #[test]
+fn a_batch_is_not_sent_back_by_each_of_its_groups() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster
+        .write_in(0, id(1), vec![update(rawdoc! { "site": 1 }, rawdoc! { "$set": { "count": 10 } }, false, false)])
+        .unwrap();
+    let batch = cluster.start(1, async |client: Client| {
+        let writes = vec![add(0, 1), add(1, 1)];
+        watched(&client, |wait| wait == LockWait::Write, client.retryable(id(2)).write_all(writes, true)).await
+    });
+    cluster.pass(100);
+    cluster.commit(0, id(1), Some(token)).unwrap();
+    assert!(matches!(cluster.finish(batch), (Ok(_), Some(LockWait::RepeatedWrite))));
+    assert_eq!(cluster.counts()[..2], [1, 11]);
+}
+
+#[test]
 fn a_wait_that_is_ended_aborts_a_writer_and_lets_a_reader_go_on() {
     let mut cluster = Cluster::configured(3, |it| Config { lock_reads_after: 0, ..it }).split_by_site().stocked();
     let token = cluster.write_in(0, id(1), vec![recount(10)]).unwrap();

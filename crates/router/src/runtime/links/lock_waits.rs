@@ -54,9 +54,11 @@ impl Links {
         else {
             return;
         };
+        // Each group knows only of its own waits, so only the one with a batch's first statement may have it sent back.
+        let is_first = statements.first().is_some_and(|first| first.number == 0);
         let wait = match *scope {
             WriteScope::Transaction { age, .. } => LockWait::Transaction { age },
-            WriteScope::Alone { .. } if flight.lock_stall == Stall::Waiting => LockWait::Write,
+            WriteScope::Alone { .. } if is_first && flight.lock_stall == Stall::Waiting => LockWait::Write,
             WriteScope::Alone { .. } => LockWait::RepeatedWrite,
         };
         let is_read = statements.first().is_some_and(|first| matches!(first.change, Change::Lock { .. }));
