@@ -23,7 +23,7 @@ def finding():
         pallets, sessions = client.freight.pallets, [retrier.start_session() for _ in WRITES]
 
         def send():
-            for write, session in zip(WRITES, sessions):
+            for write, session in zip(WRITES, sessions, strict=True):
                 retrier.freight.command({**write, "txnNumber": Int64(1)}, session=session)
 
         shard_by_range(client, "freight.pallets", "site", 100)
