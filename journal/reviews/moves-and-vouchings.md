@@ -18,16 +18,17 @@ The second script's first draft counted only once, and so saw both documents. On
 
 ## What held
 
-- **Transactions in moves.** For 45 s, 6,461 commits changed shard keys, by update, insert and upsert, under a unique and a global index. The range moved 77 times, and primaries were killed. No read or count was wrong.
+- **Transactions in moves.** For 45 s, 6,461 commits changed shard keys, by update, insert and upsert, under a unique and a global index. The range moved 77 times, and primaries were killed. No read or count was wrong. Nor was any in 7,031 more, with a recipient that had been vouched for.
 - **A refused collection,** also after a rename or a sharding, and before `finalize`. Finds, counts, secondary reads, a global index, `$lookup` and `export` all failed. `finalize` and the acceptance succeeded.
 - **A disk from the middle of a move,** after parts of that range had moved on: 200 of 200 documents, by scan, count and index.
 - **A kept range of 0.4.0.** After the upgrade a transaction inserted one of its `_id`s in the donor. Then came a vouching, going back, and the upgrade again: 101 of 101. That run's unique index was refused, rightly, so it tested nothing.
 - **A group that was vouched for after 300 moves** refused nothing, then or in later moves, a conversion, a rename and two restores.
 - **A member down.** Sharding, `restore --drop` and `import --drop` worked. A drain went round it in 8 s, and in 46 s within a zone. With nowhere to go it said why, and ended 3 s after the member's return.
-- **No false reboot** from pauses of 4 s, kills, or a pause of every process.
-- **A new router** served within a second with two groups and two other members paused, with the catalog's primary paused, and after the catalog's members were replaced. With every data node paused, `listShards` took 2 s.
+- **No false reboot** from pauses of 4 s, kills, a pause of every process, or primaries that were cut off from their groups for 8 s.
+- **A new router** served within a second with two groups and two other members paused, with the catalog's primary paused, when cut off from one group, and after the catalog's members were replaced. With every data node paused, `listShards` took 2 s.
 
-Partitions, five members, a real hypervisor and the drill `upgrade` were not run.
+With the fixes, 45 scripts of moves, vouchings, restored machines and upgrades pass, among them all that the commit on staging upgrades changed.
+Five members, an archive beside a refused collection, the simulator, a real hypervisor and the drill `upgrade` were not run.
 
 ## The tests that were changed
 
