@@ -128,6 +128,7 @@ UNREADABLE = [
     ("tariffs.tsv", "sku\tweight\nA\t1,500\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1,500.25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1\u00a0500,25\n", "--decimal-mark"),
+    ("tariffs.tsv", "sku\tweight\nA\t1 500,25\n", "--decimal-mark"),
     ("tariffs.csv", "sep=;\n" + TABLE.replace(",", ";"), "Excel's sep="),
     ("tariffs.csv", "sep=,\n" + TABLE, "Excel's sep="),
     ("tariffs.json", '{"_id": 1, "kg": NaN}\n', "JSON has no NaN"),

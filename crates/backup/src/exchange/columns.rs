@@ -1,6 +1,7 @@
 //! A table's column: the field that it fills, and how its text becomes a value.
 
 use std::cell::Cell;
+use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::spec::BinarySubtype;
@@ -132,9 +133,11 @@ impl Column {
         eprintln!("warning: at {text:?}, the column {} {surprise}", self.name);
     }
 
-    /// A number, if it is written as JSON writes one. So `007`, `+4930`, `12E3` and a number too long to keep stay text.
+    /// A number, if it is written as JSON writes one. So `007`, `+4930`, `12E3`, an IP address and a number too long to keep stay text.
     pub(super) fn guess(text: &str, mark: Option<DecimalMark>) -> Bson {
-        let plain = mark.map(|mark| mark.plain(text.trim()).unwrap_or_default());
+        let plain = mark
+            .filter(|_| text.trim().parse::<Ipv4Addr>().is_err())
+            .map(|mark| mark.plain(text.trim()).unwrap_or_default());
         let bare = plain.as_deref().unwrap_or(text.trim());
         let number = serde_json::from_str::<serde_json::Number>(bare).ok();
         let value = number.and_then(|number| match number.as_i64() {
@@ -197,5 +200,15 @@ mod tests {
         for text in ["007", "+4930", "1,5", "NaN", "inf", "12345678901234567890", "1e999", "", "true"] {
             assert_eq!(Column::guess(text, None), Bson::from(text));
         }
+    }
+
+    #[test]
+    fn a_decimal_comma_makes_no_number_of_an_address_or_a_telephone_number() {
+        let guess = |text| Column::guess(text, Some(DecimalMark::Comma));
+        for text in ["192.168.100.200", "912 345 678", "1, 200", "12 34,5"] {
+            assert_eq!(guess(text), Bson::from(text));
+        }
+        assert_eq!(guess("1 200,50"), Bson::Double(1200.5));
+        assert_eq!(guess("1.500.000.000"), Bson::Int32(1_500_000_000));
     }
 }

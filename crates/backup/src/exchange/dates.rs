@@ -16,8 +16,9 @@ const OFFSET: &str = "%z";
 const ZONE_NAME: &str = "%Z";
 /// One column may hold several of these, as PostgreSQL's has `-07` beside `+05:30`.
 const OFFSET_FORMS: [&str; 6] = ["%:::z", "%z", "Z", "UTC", "GMT", "z"];
-/// North America's zones, as they are named when summer time is left unsaid.
-const SHORT_ZONES: [&str; 4] = ["ET", "CT", "MT", "PT"];
+/// The common names of zones, which are known in small letters too.
+const ZONES: &str = "ET CT MT PT EST EDT CST CDT MST MDT PST PDT AKST AKDT HST AST ADT NST NDT BRT ART WET WEST BST CET CEST MET MEST \
+    MEZ MESZ EET EEST MSK WAT CAT EAT SAST GST PKT IST ICT WIB WITA SGT HKT PHT JST KST AWST ACST ACDT AEST AEDT NZST NZDT";
 
 #[rustfmt::skip]
 pub(super) const GO: Parts = &[
@@ -36,7 +37,8 @@ pub(super) const MICROSOFT: Parts = &[
 ];
 #[rustfmt::skip]
 pub(super) const ORACLE: Parts = &[
-    ("\"T\"", "T"), ("\"Z\"", "Z"), ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"), ("DAY", "%A"), ("DY", "%a"), ("DDD", "%j"),
+    ("\"T\"", "T"), ("\"Z\"", "Z"), ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"), ("DAY", "%A"), ("DY", "%a"),
+    ("DDDYYYY", "%j%Y"), ("DDDYY", "%j%y"), ("DDDY", "%d%a"), ("DDDAY", "%d%A"), ("DDD", "%j"),
     ("DD", "%d"), ("YYYY", "%Y"), ("YY", "%y"), ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"), ("MI", "%M"), ("SS", SECONDS),
     ("AM", "%p"), ("PM", "%p"), ("TZH:TZM", OFFSET), ("TZHTZM", OFFSET), ("TZH", OFFSET), ("TZR", ZONE_NAME), ("TZD", ZONE_NAME),
 ];
@@ -80,6 +82,8 @@ impl DateLayout {
 fn translate(mut layout: &str, parts: Parts) -> Result<String> {
     let advice = "an offset is written as -07:00 in date(), zzz in date_ms() and TZH:TZM in date_oracle()";
     let (mut format, mut literal, mut meanings) = (String::new(), String::new(), Vec::new());
+    // Where the time of day begins in `literal`, and whether a plus sign is before its hour.
+    let (mut time_start, mut has_signed_hour) = (None, false);
     while let Some(letter) = layout.chars().next() {
         let Some(&(part, meaning)) = parts.iter().find(|(part, _)| layout.starts_with(part)) else {
             format.extend((letter == '%').then_some('%').into_iter().chain([letter]));
@@ -88,10 +92,14 @@ fn translate(mut layout: &str, parts: Parts) -> Result<String> {
             continue;
         };
         let field = meaning.replace("%I", "%H");
-        let is_signed =
-            literal.ends_with('+') || literal.ends_with('-') && format.ends_with(":%M-") && meaning == SECONDS;
+        let follows_plus = literal.ends_with('+');
+        let is_signed = follows_plus && (time_start.is_some() || ["%M", SECONDS].contains(&meaning))
+            || literal.ends_with('-') && format.ends_with(":%M-") && meaning == SECONDS;
         if meaning.contains('%') && (meanings.contains(&field) || is_signed) {
             bail!("its layout has {part} where that cannot be meant; {advice}");
+        }
+        if field == "%H" {
+            (time_start, has_signed_hour) = (Some(literal.len()), follows_plus);
         }
         meanings.push(field);
         format += meaning;
@@ -101,12 +109,26 @@ fn translate(mut layout: &str, parts: Parts) -> Result<String> {
             layout = after_fraction(layout);
         }
     }
-    let names_zone = |word: &&str| word.len() >= 3 && !["UTC", "GMT"].contains(word) || SHORT_ZONES.contains(word);
-    let zone = literal.split(|it: char| !it.is_ascii_uppercase()).find(names_zone);
-    if let Some(unknown) = zone.or(literal.matches(|it| ('1'..='9').contains(&it)).next()) {
+    // A date may have an offset and no time, as in `2024-03-04+02:00`. That has no seconds.
+    if has_signed_hour && !format.contains(SECONDS) {
+        bail!("its layout has an hour that could be an offset; {advice}");
+    }
+    if let Some(unknown) = zone_in(&literal, time_start).or(literal.matches(|it| ('1'..='9').contains(&it)).next()) {
         bail!("{unknown} in its layout is no part of a date, and could hide an offset; {advice}");
     }
     Ok(format)
+}
+
+/// A word of a layout's mere text that may name a zone: a common name, or capitals that follow the hour or end as most names do.
+fn zone_in(literal: &str, time_start: Option<usize>) -> Option<&str> {
+    let capitals = |text| str::split(text, |it: char| !it.is_ascii_uppercase()).filter(|word| word.len() >= 3);
+    let common = literal
+        .split(|it: char| !it.is_alphabetic())
+        .filter(|word| ZONES.split(' ').any(|it| it.eq_ignore_ascii_case(word)));
+    common
+        .chain(capitals(literal).filter(|word| word.ends_with('T')))
+        .chain(capitals(&literal[time_start.unwrap_or(literal.len())..]))
+        .find(|word| !["UTC", "GMT"].contains(word))
 }
 
 /// Seconds may always have a fraction, so the layout's own way to ask for one is passed over.
@@ -136,6 +158,11 @@ mod tests {
             (GO, "2006-01-02 15:04:05 -0700 MST", "2024-03-04 09:05:06 +0100 CET"),
             (GO, "Mon, 02 Jan 2006 15:04:05 MST", "Mon, 04 Mar 2024 08:05:06 GMT"),
             (GO, "2006-01-02T15:04:05+00:00", "2024-03-04T08:05:06+00:00"),
+            (GO, "2006-01-02+15:04:05", "2024-03-04+08:05:06"),
+            (GO, "Jan+2+2006+15:04:05", "Mar+4+2024+08:05:06"),
+            (GO, "WEEK OF 2006-01-02 15:04:05 Uhr", "WEEK OF 2024-03-04 08:05:06 Uhr"),
+            (ORACLE, "YYYYMMDDDY HH24:MI:SS", "20240304MON 08:05:06"),
+            (ORACLE, "DDDYYYY HH24:MI:SS", "0642024 08:05:06"),
             (MICROSOFT, "dd.MM.yyyy H:mm:ss", "04.03.2024 8:05:06"),
             (MICROSOFT, "yyyy-MM-dd'T'HH:mm:ss.fffffffK", "2024-03-04T10:05:06.0000000+02:00"),
             (MICROSOFT, "yyyy-MM-dd HH:mm:sszz", "2024-03-04 01:05:06-07"),
@@ -150,8 +177,14 @@ mod tests {
 
     #[test]
     fn no_zone_is_taken_for_utc() {
-        for zone in ["+02:00", "+05", "-05:00", "+07:00", "-08", " CET", " ET", " PT"] {
+        for zone in ["+02:00", "+05", "-05:00", "+07:00", "-08", " CET", " ET", " PT", " cet", " Pst", " NPT", " IDLW"]
+        {
             assert!(DateLayout::new(&format!("2006-01-02 15:04{zone}"), GO).is_err(), "{zone}");
+        }
+        for layout in
+            ["2006-01-02+03:00", "2006-01-02+05:00", "2006-01-02+15:04", "NPT 2006-01-02 15:04", "2006-01-02 MSK"]
+        {
+            assert!(DateLayout::new(layout, GO).is_err(), "{layout}");
         }
         assert!(DateLayout::new("yyyy-MM-dd HH:mm+02:00", MICROSOFT).is_err());
         assert!(DateLayout::new("2006-01-02 15:04 MST", GO).unwrap().parse("2024-03-04 01:05 MST").is_err());

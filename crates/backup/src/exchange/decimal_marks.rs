@@ -17,7 +17,9 @@ impl DecimalMark {
     pub(super) fn plain(self, text: &str) -> Option<String> {
         let (decimal, thousands) = if self == Self::Comma { (',', '.') } else { ('.', ',') };
         // Spreadsheets in some languages part thousands with spaces that do not break.
-        let text = text.replace(['\u{a0}', '\u{202f}'], &thousands.to_string());
+        // An ordinary space parts telephone numbers too, so it counts only before a decimal mark.
+        let is_space = |it| matches!(it, '\u{a0}' | '\u{202f}') || it == ' ' && text.contains(decimal);
+        let text = text.replace(is_space, &thousands.to_string());
         let (whole, fraction) = text.split_once(decimal).unwrap_or((&text, ""));
         let are_digits = |group: &str| group.bytes().all(|it| it.is_ascii_digit());
         let is_grouped = whole.trim_start_matches('-').split_once(thousands).is_none_or(|(first, rest)| {
