@@ -291,3 +291,12 @@ def test_an_import_keeps_its_dumps_duplicates_but_doubles_no_key_of_an_applicati
     assert bays_after("unprepared", own.uri, False).count(1) == 1
     with relay(own, take_key) as uri:
         assert bays_after("prepared", uri, False).count(2) == 1
+
+    def take_key_after_the_count(name, command, frame):
+        if command.get("allowTwins"):
+            take_key(name, command, frame)
+
+    # Without the flag, the dump's own document has taken that key by then.
+    if flags:
+        with relay(own, take_key_after_the_count) as uri:
+            assert sorted(bays_after("prepared", uri, False)) == [1, 1, 2]

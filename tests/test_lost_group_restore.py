@@ -119,6 +119,37 @@ def test_a_repair_gives_no_key_to_a_second_document_but_keeps_the_backups_duplic
         assert [collection.count_documents({}) for collection in (accounts, log)] == [len(logins)] * 2
 
 
+def test_a_repair_doubles_no_key_that_changes_hands_after_its_look_up(own, tmp_path):
+    cluster, client = own
+    caseless = {"locale": "en", "strength": 2}
+    accounts = client.freight.create_collection("accounts")
+    log = client.freight.create_collection("log", capped=True, size=1 << 20, collation=caseless)
+    accounts.insert_many([{"_id": 1, "login": "bob"}, {"_id": 2, "login": "bob"}])
+    logins = {"z": "bob", "raced": "ada", "y": "bob", "respelt": "eve", "x": ["bob", "cy"], "w": "dee"}
+    log.insert_many({"_id": id, "login": login} for id, login in logins.items())
+    for collection in accounts, log:
+        collection.create_index("login")
+        client.freight.command("collMod", collection.name, index={"name": "login_1", "prepareUnique": True})
+        client.admin.command("moveCollection", collection.full_name, toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    raced = set()
+
+    def race(_name, command, _frame):
+        name = command.get("insert")
+        if command.get("allowTwins") and name not in raced:
+            raced.add(name)
+            if name == "log":
+                log.insert_one({"_id": "RESPELT", "login": ["ada", "cy"]})
+            else:
+                accounts.delete_many({})
+                accounts.insert_one({"_id": 3, "login": "bob"})
+
+    with losing(cluster, client, "g1"), relay(cluster, race) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path, "--lost-group", "g1", succeeds=False)
+        assert ids(accounts.find()) == [3]
+        assert ids(log.find()) == ["z", "y", "w", "RESPELT"]
+
+
 def test_a_repair_undoes_no_deletion_since_the_loss_even_while_it_runs(own, tmp_path):
     cluster, client = own
     pallets, scans = laid_out(client, "pallets", "site", ["g0", "g1"]), client.freight.scans

@@ -10,10 +10,10 @@ The check read the changes since 0.4.0 in these areas, and tried each on real pr
 |---|---|
 | [An import doubles a key that its target guards](../bugs/backups/bug-import_doubles_a_key_that_its_target_guards.md) | Fixed, but for two narrow cases |
 | [An import takes `ET` for UTC](../bugs/backups/bug-import_takes_a_short_zone_name_for_utc.md) | Fixed |
-| [A lost group's restore doubles a key that is taken as it inserts](../bugs/backups/bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) | Open |
+| [A lost group's restore doubles a key that is taken as it inserts](../bugs/backups/bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) | Fixed since |
 
 Of 47 date layouts, three that 0.4.0 read rightly are now refused, with exit 1: `2006-01-02+15:04:05`, one with a word in capitals (`WEEK OF …`), and Oracle's `YYYYMMDDDY`.
-Both releases refuse a fraction after a comma (`08:05:06,123`), and leave `1 200,50` and `+1,5` as text with no warning. With `--decimal-mark comma`, the address `192.168.100.200` becomes a number. None of these has a script.
+Both releases refuse a fraction after a comma (`08:05:06,123`), and leave `1 200,50` and `+1,5` as text with no warning. With `--decimal-mark comma`, the address `192.168.100.200` becomes a number. None of these has a script. The three layouts, `1 200,50` and the address have since been fixed.
 
 ## What held
 

@@ -13,7 +13,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use bson::{Binary, RawArray, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_client::{Caller, Deployment, NoServer, UriDatabase};
 use waybill_document::Code;
 
@@ -23,6 +23,7 @@ use crate::definition::list_names;
 
 pub(crate) const ADMIN: &str = "admin";
 pub(crate) const HISTORY_LOST: i32 = 286;
+pub(crate) const UNKNOWN_FIELD: i32 = 40415;
 
 /// Less than the five minutes for which groups remember a backup's hold.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -337,9 +338,37 @@ impl Client {
     /// Inserts each document exactly once, whatever fails meanwhile, and returns the places of those that were refused.
     pub(crate) fn insert(
         &mut self,
+        names: (&str, &str),
+        batch: &Batch,
+        mode: InsertMode,
+    ) -> Result<Vec<(usize, Refusal)>> {
+        self.insert_sharing(names, batch, mode, None)
+    }
+
+    /// As a restore's `insert`, but the group refuses a prepared key or a collated `_id` that is taken, unless a holder has one of
+    /// the `_id`s in `sharers`. Until an upgrade from format 31 is finalised it cannot, so the caller must have looked too.
+    pub(crate) fn insert_beside(
+        &mut self,
+        names: (&str, &str),
+        batch: &Batch,
+        mode: InsertMode,
+        sharers: &RawArray,
+    ) -> Result<Vec<(usize, Refusal)>> {
+        let (mode, too_old) = (InsertMode { restores: true, ..mode }, [UNKNOWN_FIELD, Code::CommandNotSupported.0]);
+        match self.insert_sharing(names, batch, mode, Some(sharers)) {
+            Err(error) if code_of(&error).is_some_and(|code| too_old.contains(&code)) => {
+                self.insert(names, batch, mode)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn insert_sharing(
+        &mut self,
         (database, collection): (&str, &str),
         batch: &Batch,
         InsertMode { ordered, validated, restores }: InsertMode,
+        sharers: Option<&RawArray>,
     ) -> Result<Vec<(usize, Refusal)>> {
         let mut command = rawdoc! {
             "insert": collection,
@@ -348,6 +377,9 @@ impl Client {
         };
         if restores {
             command.append(cstr!("allowTwins"), true);
+        }
+        if let Some(sharers) = sharers {
+            command.append(cstr!("sharesKeysWith"), sharers);
         }
         // Only if need be, since older versions of MongoDB refuse it.
         if batch.documents.iter().any(|document| has_empty_timestamp(document)) {
@@ -510,6 +542,20 @@ pub(crate) struct InsertMode {
     pub(crate) validated: bool,
     /// Only for Waybill: documents with different shard keys may share an `_id`, and scopes may go deeper.
     pub(crate) restores: bool,
+}
+
+/// Inserts the documents at these places, and gives the places of those that were refused.
+pub(crate) fn insert_some(
+    documents: &[RawDocumentBuf],
+    places: &[usize],
+    insert: impl FnOnce(&Batch) -> Result<Vec<(usize, Refusal)>>,
+) -> Result<Vec<(usize, Refusal)>> {
+    let mut some = Batch::default();
+    places.iter().for_each(|&place| some.push(documents[place].clone()));
+    insert(&some)?
+        .into_iter()
+        .map(|(at, refusal)| Ok((*places.get(at).context("a malformed reply")?, refusal)))
+        .collect()
 }
 
 /// When one command began to fail.

@@ -9,7 +9,7 @@ pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
 use waybill_document::{IndexSpec, MetaField, field};
 use waybill_protocol::RESTORING_OPTION;
 
-use crate::client::{ADMIN, Client, code_of, documents, may_pass};
+use crate::client::{ADMIN, Client, UNKNOWN_FIELD, code_of, documents, may_pass};
 
 pub(crate) const LIFETIME: &str = "expireAfterSeconds";
 pub(crate) const PREPARE_UNIQUE: &str = "prepareUnique";
@@ -18,7 +18,6 @@ pub(crate) const OUT_STAGING: &str = "tmp.agg_out.";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
-const UNKNOWN_FIELD: i32 = 40415;
 pub(crate) const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -36,6 +36,8 @@ impl VersionGate {
     pub const RENEWED_INDEXES: Self = Self(32);
     /// A router may tell a group that a read is to do without its locks.
     pub const READ_LOCK_HINTS: Self = Self(32);
+    /// A restored document may be inserted with its keys checked.
+    pub const CHECKED_RESTORES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

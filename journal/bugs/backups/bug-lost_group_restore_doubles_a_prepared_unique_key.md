@@ -11,6 +11,6 @@
 **Fix.** A document goes in by an ordinary insert, so the group checks it in the same step. That alone would lose the backup's own twins and old duplicates. So for a document that is refused, the command looks up
 who holds each of its keys, and uses `allowTwins` only if the backup has that holder with that key too. A refusal names only one key, which is why all are looked up. This also ends the race with another spelling of an `_id`.
 
-**What is left.** For those refused documents, and a capped collection's, the look-up and the insert are two steps. Making them one needs a new kind of statement, and the same look-up until an upgrade is finalised.
+**What was left.** For those refused documents, and a capped collection's, the look-up and the insert were two steps. [A later fix](bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) has the group check the look-up's result.
 
 **Test.** `test_a_repair_gives_no_key_to_a_second_document_but_keeps_the_backups_duplicates` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_doubles_a_prepared_unique_key.py).

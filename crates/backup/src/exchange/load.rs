@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{Document, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Cap, Code, Collation, field};
 
-use crate::client::{Batch, Client, InsertMode, Refusal, code_of};
+use crate::client::{Batch, Client, InsertMode, Refusal, code_of, insert_some};
 use crate::definition::{Definition, PREPARE_UNIQUE, ShardKeys};
 use crate::problems::Problems;
 use crate::progress::Progress;
@@ -157,7 +157,7 @@ impl Load<'_> {
     /// further right, so it is asked for only if need be.
     fn insert(&self, client: &mut Client, batch: &Batch) -> Result<Vec<(usize, Refusal)>> {
         let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
-        let refusals = client.insert(names, batch, mode)?;
+        let mut refusals = client.insert(names, batch, mode)?;
         // The index of a shard key is made first, and may be younger than some duplicates.
         let is_prepared = prepared_indexes(&self.definition).next().is_some();
         let may_be_twin =
@@ -165,25 +165,33 @@ impl Load<'_> {
         if !self.may_have_twins || !refusals.iter().any(may_be_twin) || !client.is_waybill()? {
             return Ok(refusals);
         }
-        let places = match mode.ordered {
-            true => Vec::from_iter(refusals[0].0..batch.documents.len()),
-            false => refusals.iter().map(|(place, _)| *place).collect(),
-        };
-        // `allowTwins` checks neither a prepared key nor a collated `_id`, so their holders must be the dump's own documents.
-        let loaded = self.loaded + (batch.documents.len() - places.len()) as u64;
         let has_unchecked_keys = is_prepared || Collation::of_options(&self.target.options)?.is_some();
-        if has_unchecked_keys && self.target.count(client)? > loaded {
-            return Ok(refusals);
+        let end = batch.documents.len();
+        while refusals.iter().any(may_be_twin) {
+            let (refused, unsent) = match (mode.ordered, refusals[0].0) {
+                (true, first) => (vec![first], first + 1..end),
+                (false, _) => (refusals.iter().map(|(place, _)| *place).collect(), end..end),
+            };
+            // `allowTwins` alone checks neither a prepared key nor a collated `_id`, so their holders must be the dump's own documents.
+            let loaded = self.loaded + (end - refused.len() - unsent.len()) as u64;
+            if has_unchecked_keys && self.target.count(client)? > loaded {
+                break;
+            }
+            let as_stored = InsertMode { restores: true, ..mode };
+            refusals = match insert_some(&batch.documents, &refused, |some| client.insert(names, some, as_stored)) {
+                Err(error) if code_of(&error) == Some(Code::Unauthorized.0) => break,
+                again => again?,
+            };
+            if !refusals.is_empty() || unsent.is_empty() {
+                break;
+            }
+            // Nothing has refused these yet, so the count says nothing of their keys.
+            let nobody = RawArrayBuf::new();
+            refusals = insert_some(&batch.documents, &Vec::from_iter(unsent), |some| {
+                client.insert_beside(names, some, mode, &nobody)
+            })?;
         }
-        let mut rest = Batch::default();
-        places.iter().for_each(|&place| rest.push(batch.documents[place].clone()));
-        match client.insert(names, &rest, InsertMode { restores: true, ..mode }) {
-            Err(error) if code_of(&error) == Some(Code::Unauthorized.0) => Ok(refusals),
-            again => again?
-                .into_iter()
-                .map(|(at, refusal)| Ok((*places.get(at).context("a malformed reply")?, refusal)))
-                .collect(),
-        }
+        Ok(refusals)
     }
 
     fn reject(&mut self, position: Position, problem: anyhow::Error) -> Result<()> {

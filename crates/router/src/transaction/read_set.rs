@@ -132,6 +132,7 @@ impl ReadSet {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,
             Change::Insert(_)
             | Change::InsertTwin(_)
+            | Change::InsertBeside { .. }
             | Change::InsertUnmatched { .. }
             | Change::Lock { .. }
             | Change::Fail(_)
@@ -180,7 +181,11 @@ fn bytes_of(query: &Query) -> usize {
 /// Whether the statement, if it matches, would have the same result at any later time for as long as it has its lock.
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
-        Change::Insert(_) | Change::InsertTwin(_) | Change::InsertUnmatched { .. } | Change::Reserve(_) => true,
+        Change::Insert(_)
+        | Change::InsertTwin(_)
+        | Change::InsertBeside { .. }
+        | Change::InsertUnmatched { .. }
+        | Change::Reserve(_) => true,
         Change::Fail(_) | Change::Miss | Change::MissTentatively => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))

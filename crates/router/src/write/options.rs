@@ -1,5 +1,7 @@
 //! What a command asks of all its writes.
 
+use waybill_protocol::Document;
+
 use crate::error::Cause;
 
 #[derive(Default)]
@@ -12,6 +14,8 @@ pub struct WriteOptions {
     /// It is off because applications expect a duplicate to be refused. A restore into fewer groups needs it. See
     /// `journal/decisions/twins.md`.
     pub allows_twins: bool,
+    /// `sharesKeysWith`, each as `{_id}`: a twin's other keys are checked, and may be shared only where one of these holds them.
+    pub sharers: Option<Vec<Document>>,
     /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
     /// find their receipts, and each that has none fails so.
     pub unbound: Option<Cause>,

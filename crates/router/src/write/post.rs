@@ -27,9 +27,10 @@ pub(crate) struct Poster(RefCell<FxHashSet<PostingDigest>>);
 /// What the documents that these statements insert will need. Only a group knows what an update needs.
 pub(super) fn inserted(route: &Route, statements: &[Statement], meter: &WorkMeter) -> Vec<Posting> {
     let documents = statements.iter().filter_map(|statement| match &statement.change {
-        Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
-            Some(document)
-        }
+        Change::Insert(document)
+        | Change::InsertTwin(document)
+        | Change::InsertUnmatched { document, .. }
+        | Change::InsertBeside { document, .. } => Some(document),
         _ => None,
     });
     documents.flat_map(|document| route.postings(trusted(document), meter)).collect()

@@ -119,7 +119,10 @@ impl CollectionState {
             return false;
         }
         let target = match change {
-            Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
+            Change::Insert(document)
+            | Change::InsertTwin(document)
+            | Change::InsertUnmatched { document, .. }
+            | Change::InsertBeside { document, .. } => {
                 let key = self.shard_key_of(document);
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }

@@ -70,7 +70,7 @@ pub(super) fn reserve(
         for key in index_keys(index, &first, id)?.keys.iter() {
             let entry = EntryKey::new(index.id, key, &first);
             txns.locks().check_free(LockKey::unique(&entry), context.attempt)?;
-            check_unique(env, log, data, txns, context, Provenance::Written, id, [&entry].into_iter())?;
+            check_unique(env, log, data, txns, context, Provenance::Written, &[], id, [&entry].into_iter())?;
         }
     }
     Ok(Executed { result: done(true, false, None), edit: None, unchanged: Some(first) })

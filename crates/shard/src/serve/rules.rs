@@ -30,6 +30,8 @@ pub(super) enum Provenance {
     Rekeyed,
     /// It was stored once, and may bring back whatever was let stand then.
     Restored,
+    /// It is restored beside other writers, so it may share a key only with its twins, or where one of its sharers holds that.
+    PutBack,
 }
 
 impl Provenance {
@@ -37,7 +39,15 @@ impl Provenance {
         match (change, context.attempt) {
             (Change::InsertTwin(_), Some(_)) => Self::Rekeyed,
             (Change::InsertTwin(_), None) => Self::Restored,
+            (Change::InsertBeside { .. }, _) => Self::PutBack,
             _ => Self::Written,
+        }
+    }
+
+    fn origin(self) -> Origin {
+        match self {
+            Self::Written | Self::Rekeyed => Origin::Written,
+            Self::Restored | Self::PutBack => Origin::Restored,
         }
     }
 }
@@ -46,6 +56,8 @@ impl Provenance {
 pub(super) struct Validated {
     body: Document,
     provenance: Provenance,
+    /// The first places of the `_id`s that `Change::InsertBeside` names.
+    pub(super) sharers: Vec<DocumentKey>,
 }
 
 impl Validated {
@@ -56,8 +68,8 @@ impl Validated {
         old: Option<&Document>,
         body: Document,
     ) -> Result<Self, Error> {
-        let validator = context.validator.filter(|it| !(provenance == Provenance::Restored && it.is_of_series()));
-        let Some(validator) = validator else { return Ok(Self { body, provenance }) };
+        let validator = context.validator.filter(|it| !(provenance.origin() == Origin::Restored && it.is_of_series()));
+        let Some(validator) = validator else { return Ok(Self { body, provenance, sharers: Vec::new() }) };
         let validator = validator.at(update_context(env.date(), env.date()))?;
         if !validator.allows(old.map(|old| trusted(old)), trusted(&body))? {
             if !validator.only_warns() {
@@ -66,7 +78,7 @@ impl Validated {
             }
             tracing::warn!(namespace = context.collection.definition.namespace, "a document would fail validation");
         }
-        Ok(Self { body, provenance })
+        Ok(Self { body, provenance, sharers: Vec::new() })
     }
 
     pub(super) fn body(&self) -> &Document {
@@ -90,8 +102,9 @@ pub(super) fn checked_edit(
     after: Option<Validated>,
 ) -> Result<Edit> {
     let provenance = after.as_ref().map_or(Provenance::Written, |after| after.provenance);
-    let origin = if provenance == Provenance::Restored { Origin::Restored } else { Origin::Written };
-    let after = match after.map(|after| after.body) {
+    let origin = provenance.origin();
+    let (after, sharers) = after.map_or((None, Vec::new()), |after| (Some(after.body), after.sharers));
+    let after = match after {
         Some(after) if context.collection.cap.is_some() => {
             Some(super::capped::positioned(env, log, data, txns, origin, context, &before, &after)?)
         }
@@ -131,7 +144,7 @@ pub(super) fn checked_edit(
         .flat_map(|earlier| &earlier.entries)
         .filter(|it| it.unique && !it.gained && edit.gains(&it.entry).is_none());
     let gained = edit.entries.iter().filter(|change| change.gained && change.unique).chain(regained);
-    check_unique(env, log, data, txns, context, provenance, after, gained.map(|change| &change.entry))?;
+    check_unique(env, log, data, txns, context, provenance, &sharers, after, gained.map(|change| &change.entry))?;
     Ok(edit)
 }
 
@@ -143,6 +156,7 @@ pub(super) fn check_unique<'a>(
     txns: &Transactions,
     context: Context<'_>,
     provenance: Provenance,
+    sharers: &[DocumentKey],
     document: &Document,
     entries: impl Iterator<Item = &'a EntryKey>,
 ) -> Result<()> {
@@ -158,7 +172,22 @@ pub(super) fn check_unique<'a>(
             let message = "this document's unique keys have lately belonged to too many others: try again later";
             return Err(fail(Code::ExceededMemoryLimit, message));
         }
-        let may_be_twin = provenance == Provenance::Rekeyed && index.spec.is_collated_id();
+        let may_be_twin =
+            matches!(provenance, Provenance::Rekeyed | Provenance::PutBack) && index.spec.is_collated_id();
+        // While a sharer holds the key, no ordinary write can have taken it.
+        if !sharers.is_empty() && !index.spec.is_unique() {
+            let sharer = other_holder(view, entry, own, context.snapshot, |place| {
+                Ok(sharers.iter().any(|it| it.encoded_id() == place.encoded_id())
+                    && owned_at(env, log, data, context, place)?.is_some_and(|it| {
+                        !may_be_twin || collection.shard_key_of(&it) == collection.shard_key_of(document)
+                    }))
+            })?;
+            dead_entries += sharer.dead_entries_passed;
+            env.charge(1 + sharer.dead_entries_passed / KEYS_PER_ROW);
+            if sharer.document.is_some() {
+                continue;
+            }
+        }
         let holder = other_holder(view, entry, own, context.snapshot, |place| {
             // `insert` has found those with the same bytes, and without reading them all.
             if may_be_twin && place.encoded_id() == entry.document().encoded_id() {

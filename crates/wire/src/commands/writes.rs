@@ -1,6 +1,6 @@
 //! `insert`, `update`, `delete` and `findAndModify`.
 
-use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
+use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, Variables, field, is_timed, timeless_clauses, trusted};
 use waybill_protocol::{Document, Image, Query};
@@ -33,7 +33,17 @@ pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Re
         (documents, unpacked) = (measurements, Some(Unpacked { namespace: series.namespace, places }));
     }
     operation.write_options.allows_twins = call.allows_twins()?;
+    operation.write_options.sharers = sharers(call, operation.write_options.allows_twins)?;
     write_batch(call, operation, documents.into_iter().map(WriteOp::Insert).collect(), unpacked).await.map(drop)
+}
+
+/// Takes `sharesKeysWith`. Each `_id` becomes `{_id}`.
+fn sharers(call: &mut Call<'_>, allows_twins: bool) -> Result<Option<Vec<Document>>> {
+    let Some(ids) = call.arguments.optional::<&RawArray>("sharesKeysWith")? else { return Ok(None) };
+    if !allows_twins {
+        return Err(Error::new(Code::InvalidOptions, "sharesKeysWith needs allowTwins").into());
+    }
+    Ok(Some(ids.into_iter().flatten().map(|id| rawdoc! {"_id": id}.into_bytes().into()).collect()))
 }
 
 pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

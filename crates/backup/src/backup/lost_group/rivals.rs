@@ -1,9 +1,9 @@
 //! Finding whether an application has taken a lost document's `_id`, or its key in an index that has `prepareUnique`.
 //!
-//! An ordinary insert is refused by any holder of such a key, and one with `allowTwins` by none. Neither is right for a backup that
+//! An ordinary insert is refused by any holder of such a key, and one with `allowTwins` alone by none. Neither is right for a backup that
 //! has twins, or duplicates from before the index was prepared. So a holder is a *rival* unless the backup has it with that key too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -23,6 +23,9 @@ const ID_INDEX: u8 = 0;
 
 /// Passes on every document that the backup has of the collection.
 pub(super) type ReadBackup<'a> = &'a (dyn Fn(&(dyn Fn(&RawDocument) -> Result<()> + Sync)) -> Result<()> + Sync);
+
+/// The `_id`s of the backup's documents that hold keys of a lost one, by their encodings.
+pub(super) type Sharers = BTreeMap<Vec<u8>, RawBson>;
 
 pub(super) struct Rivals<'a> {
     loss: &'a Loss,
@@ -60,16 +63,21 @@ impl<'a> Rivals<'a> {
         Ok(!self.old_duplicates()?.contains(&holding(ID_INDEX, name, place)))
     }
 
-    /// The error for the first of its keys that a rival holds.
-    pub(super) fn find_taken_key(&self, client: &mut Client, document: &RawDocument) -> Result<Option<Error>> {
+    /// The error for the first of its keys that a rival holds. It adds the holders that are no rivals to `sharers`.
+    pub(super) fn find_taken_key(
+        &self,
+        client: &mut Client,
+        document: &RawDocument,
+        sharers: &mut Sharers,
+    ) -> Result<Option<Error>> {
         for (number, prepared @ (index, _)) in (ID_INDEX + 1..).zip(&self.prepared) {
             for key in keys_in(index, document) {
                 let taken = index.duplicate_key_error(&self.loss.namespace(), document, Some(&key));
-                if let Some(holder) = self.find_holder(client, prepared, &key, &taken)?
-                    && !self.old_duplicates()?.contains(&holding(number, &key, &holder))
-                {
+                let Some((holder, id)) = self.find_holder(client, prepared, &key, &taken)? else { continue };
+                if !self.old_duplicates()?.contains(&holding(number, &key, &holder)) {
                     return Ok(Some(taken));
                 }
+                sharers.insert(holder.id, id);
             }
         }
         Ok(None)
@@ -82,7 +90,7 @@ impl<'a> Rivals<'a> {
         (index, collation): &(IndexSpec, RawDocumentBuf),
         key: &[u8],
         taken: &Error,
-    ) -> Result<Option<Place>> {
+    ) -> Result<Option<(Place, RawBson)>> {
         let details = RawDocument::from_bytes(taken.details.as_deref().context("a duplicate has no key")?)?;
         let mut clauses = RawArrayBuf::from_iter(index.partial_filter());
         for (path, value) in details.get_document("keyValue")?.iter().flatten() {
@@ -95,9 +103,10 @@ impl<'a> Rivals<'a> {
         let mut cursor = client.open(&self.loss.database, &find)?;
         while let Some(matches) = cursor.next(client, &rawdoc! {})? {
             if let Some(holder) = matches.into_iter().find(|it| keys_in(index, it).iter().any(|own| own == key)) {
-                let place = self.survey.place_of(holder)?;
+                let found =
+                    (self.survey.place_of(holder)?, field(holder, "_id").context("a document has no _id")?.into());
                 cursor.close(client);
-                return Ok(Some(place));
+                return Ok(Some(found));
             }
         }
         Ok(None)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
+use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
 use parking_lot::Mutex;
 use waybill_document::{Collation, field};
 
@@ -16,6 +16,9 @@ use super::namesakes::{Departure, Namesakes, Place, Verdict};
 use crate::backup::misfits::id_of;
 use crate::backup::shard_keys::{key_of_document, key_of_event};
 use crate::client::Client;
+
+/// The places and `_id`s of live documents, by their names.
+pub(super) type Live = BTreeMap<Vec<u8>, BTreeMap<Place, RawBson>>;
 
 pub(super) struct Survey<'a> {
     loss: &'a Loss,
@@ -43,18 +46,19 @@ impl<'a> Survey<'a> {
         self.loss.took(document) || self.loss.has_changeable_key() && !self.losses.iter().any(|it| it.took(document))
     }
 
-    /// Gives the places of the live documents that have these ones' `_id`s, by their names.
+    /// Gives the live documents that have these ones' `_id`s.
     pub(super) fn find_live<'b>(
         &self,
         client: &mut Client,
         documents: impl Iterator<Item = &'b RawDocumentBuf>,
-    ) -> Result<BTreeMap<Vec<u8>, BTreeSet<Place>>> {
+    ) -> Result<Live> {
         let ids: RawArrayBuf = documents.filter_map(|it| field(it, "_id")).collect();
-        let mut live = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut live = Live::new();
         if !ids.is_empty() {
             let find = rawdoc! {"find": self.loss.name.as_str(), "filter": {"_id": {"$in": ids}}};
             client.each(&self.loss.database, &find, |found| {
-                live.entry(self.name_of(found)?).or_default().insert(self.place_of(found)?);
+                let id = field(found, "_id").context("a document has no _id")?;
+                live.entry(self.name_of(found)?).or_default().insert(self.place_of(found)?, id.into());
                 Ok(())
             })?;
         }
@@ -65,7 +69,7 @@ impl<'a> Survey<'a> {
         let live = self.find_live(client, documents.iter())?;
         for document in documents {
             let (name, own, is_lost) = (self.name_of(document)?, self.place_of(document)?, self.loss.took(document));
-            let places = live.get(&name).cloned().unwrap_or_default();
+            let places = BTreeSet::from_iter(live.get(&name).into_iter().flat_map(BTreeMap::keys).cloned());
             let is_as_expected = if is_lost { places.is_empty() } else { places.contains(&own) };
             if !is_as_expected && !places.iter().eq([&own]) {
                 let mut all = self.namesakes.lock();
