@@ -7,7 +7,7 @@ A review found that the argument proves too little. It shows that a restored mac
 The laggard's machine, whose mark proves that it has not rebooted, can tell.
 
 **The design** (`server/net/lost_time.rs`). Members note each other's uptimes beside their marks. Each tells the other the least that its uptime can now be: with the greeting, before either says anything else, and then twice a second.
-A member that is over two seconds short removes its mark and exits, so it comes back as after a reboot.
+A member that is over two seconds short removes its mark and starts itself afresh, as after a reboot. At first it exited, which let [one leaping uptime stop a group](../bugs/replication/bug-one_machines_uptime_leaps_and_stops_both_its_peers.md).
 
 | Option | Verdict |
 |---|---|

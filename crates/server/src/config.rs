@@ -66,6 +66,7 @@ pub struct NodeArgs {
     #[arg(long, env = "WAYBILL_REPLACES", value_name = "HOST:PORT")]
     replaces: Option<String>,
     /// Form a new group. For each member's very first start only: with it, an empty disk counts as new, not as lost
+    // `reexec` drops this flag by its name.
     #[arg(long)]
     #[serde(skip)]
     new_group: bool,

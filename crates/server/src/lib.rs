@@ -15,6 +15,7 @@ mod node;
 mod private;
 mod process;
 mod recent_log;
+mod reexec;
 mod router;
 mod secrets;
 mod settings;
