@@ -3,7 +3,7 @@
 *2027-01-10 · lost-groups · record*
 
 An independent check, by someone who wrote none of it, from "moves: hand a range over only to every member of its recipient" to "router: vet the catalog before a new router believes it".
-Everything ran on real processes on one busy machine, once each. The three fixes are the checker's own, and nobody else has read them.
+Everything ran on real processes on one busy machine, once each. The first three fixes are the checker's own, and [were checked in their turn](#the-check-of-those-three-fixes).
 
 ## What it found
 
@@ -12,7 +12,7 @@ Everything ran on real processes on one busy machine, once each. The three fixes
 | [A backup omits a refused range](../bugs/lost-groups/bug-backup_omits_a_range_that_a_vouched_image_lacks.md), and exits 0 | Lost data | Yes, as do its queries | Fixed |
 | [A converted index hides a duplicate](../bugs/lost-groups/bug-vouched_disk_hides_a_duplicate_under_a_converted_index.md) | Wrong answer | Yes | Fixed |
 | [A shard key's broken index cannot be dropped](../bugs/lost-groups/bug-broken_index_of_a_unique_shard_key_stops_writes_for_good.md) | Writes stop | No | Fixed |
-| [One leaping uptime stops both peers](../bugs/replication/bug-one_machines_uptime_leaps_and_stops_both_its_peers.md) | A group stops | No | Open |
+| [One leaping uptime stops both peers](../bugs/replication/bug-one_machines_uptime_leaps_and_stops_both_its_peers.md) | A group stops | No | Fixed since |
 
 The second script's first draft counted only once, and so saw both documents. One is missed only once the key has been sought before.
 
@@ -42,3 +42,13 @@ Five members, an archive beside a refused collection, the simulator, a real hype
 | The tests of format 31's shut gates, and the model of merged reservations | Rightly retired, for the same reason |
 | `reserve`, in `reservations.rs` | **Looser, and now tightened.** It could store no row and pass. It does store them |
 | The drill's highest mark, failed start and added group | As strict, by reading. Each still demands the refusal and its reason |
+
+## The check of those three fixes
+
+Another reader, who wrote none of them, read each with its tests, and ran its script.
+
+| Fix | Verdict |
+|---|---|
+| A backup of a refused collection | **Sound, but for one order.** If the collection is dropped between the snapshot and its first page, [the range is still left out](../bugs/lost-groups/bug-backup_omits_a_lost_range_of_a_collection_dropped_meanwhile.md). That is open |
+| A converted unique index | Sound. The index is built again unless the disk holds a finished trial, and writes wait meanwhile, as for a forgotten index |
+| Dropping a shard key's broken index | Sound. Each index that is named must have failed for a duplicate, so `"*"` is refused beside a sound one. By reading, the usual refusal now asks every owner, and so waits for a group that is down |
