@@ -302,7 +302,7 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
 		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload(), r.splitWorkload(),
 		r.birthsWorkload("births"), r.twinsWorkload(), r.bulkyWorkload(), r.surviveWorkload(), r.batchesWorkload(), r.streamsWorkload(), r.reportsWorkload(), r.zonesWorkload(),
-		r.birthsWorkload("creates", "define", "indexes"), r.foldsWorkload(), r.archiveWorkload()}
+		r.birthsWorkload("creates", "define", "indexes"), r.foldsWorkload(), r.archiveWorkload(), r.poolsWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),
@@ -386,6 +386,7 @@ func (r *Run) applyLoad(ctx context.Context, chosen []fault, workloads []workloa
 	}
 	routers := options.Client().ApplyURI(r.uri).Hosts
 	for _, w := range workloads {
+		var clients []*Client
 		for i := range w.workers {
 			level, hosts := majority, []string(nil)
 			if r.weak {
@@ -396,10 +397,19 @@ func (r *Run) applyLoad(ctx context.Context, chosen []fault, workloads []workloa
 			if r.mongos && w.pinned {
 				hosts = []string{routers[i%len(routers)]}
 			}
-			c, err := r.connect(w.name, i, level, hosts...)
+			var c *Client
+			switch {
+			case w.pools == nil:
+				c, err = r.connect(w.name, i, level, hosts...)
+			case i < len(w.pools):
+				c, err = r.connectWith(options.Client().SetMaxPoolSize(w.pools[i]), w.name, i, level, hosts...)
+			default:
+				c, err = clients[i%len(w.pools)].share(i)
+			}
 			if err != nil {
 				return err
 			}
+			clients = append(clients, c)
 			load.Go(func() {
 				for sleep(stop, between(c.rng, 0, 2*w.pause)) {
 					w.step(ctx, c)
