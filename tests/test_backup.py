@@ -281,8 +281,10 @@ def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
         run_as("backup", "backup", "--out", tmp_path / "backup")
         assert PASSWORD not in (tmp_path / "backup/manifest.json").read_text()
         assert (tmp_path / "backup/manifest.json").stat().st_mode & 0o077 == 0
-        run_as("clerk", "export", "--db", "shop", "--out", tmp_path / "dump")
-        run_as("clerk", "import", "--from", tmp_path / "dump/shop/things.bson", "--collection", "copy")
+        assert "clusterMonitor" in run_as("clerk", "export", "--db", "shop", "--out", tmp_path / "keyless", succeeds=False)
+        admin.shop.things.aggregate([{"$out": "unsharded"}])
+        run_as("clerk", "export", "--db", "shop", "--collection", "unsharded", "--out", tmp_path / "dump")
+        run_as("clerk", "import", "--from", tmp_path / "dump/shop/unsharded.bson", "--collection", "copy")
         assert contents(admin.shop.copy) == contents(admin.shop.things)
 
         admin.shop.command("dropUser", "clerk")

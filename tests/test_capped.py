@@ -213,7 +213,7 @@ def scans(db, **options):
 @pytest.mark.parametrize("options", [{}, {"sparse": True}, {"partialFilterExpression": {"bay": {"$gt": 0}}}])
 def test_an_index_keeps_equal_keys_in_the_order_of_insertion(db, options):
     log = scans(db, **options)
-    assert ids(log.find({"bay": 2}, batch_size=2)) == [*"ktb"] and ids(log.find({"bay": {"$gte": 1}})) == [*"cayktb"]
+    assert ids(log.find({"bay": 2}, batch_size=2)) == [*"ktb"] and ids(log.find({"bay": {"$gte": 1}}, hint="bay_1")) == [*"cayktb"]
     assert ids(log.find(hint="bay_1")) == [*("" if options else "z"), *"cayktb"]
     assert ids(log.find(hint=[("bay", 1)], min={"bay": 2}, max={"bay": 3})) == [*"ktb"]
     assert ids(log.find({"bay": 2}, sort=[("_id", 1)])) == [*"bkt"]

@@ -192,12 +192,18 @@ impl<'a> Outline<'a> {
             Some(_) => {}
         }
         let earlier = before.map_or(&[][..], |before| &before.indexes);
+        // An index that has been built again has a new id, and is the same index to a client.
+        let has_like = |others: &[IndexEntry], index: &IndexEntry| others.iter().any(|it| listed(it) == listed(index));
         for gone in earlier.iter().filter(|old| self.indexes.iter().all(|index| index.id != old.id)) {
-            let was_listed = before.is_some_and(|before| before.is_listed(gone));
+            let was_listed = before.is_some_and(|before| before.is_listed(gone)) && !has_like(&self.indexes, gone);
             alterations.push(was_listed.then(|| (DefinitionKind::DropIndexes, rawdoc! { "indexes": [listed(gone)] })));
         }
         for index in &self.indexes {
             let alteration = match earlier.iter().find(|old| old.id == index.id) {
+                None if has_like(earlier, index) => {
+                    alterations.push(None);
+                    continue;
+                }
                 None => (DefinitionKind::CreateIndexes, rawdoc! { "indexes": [listed(index)] }),
                 Some(old) if old.spec != index.spec => {
                     let state = rawdoc! { "index": trusted(&index.spec).to_owned() };
