@@ -1,6 +1,6 @@
 # A backup omits a lost range of a collection that is dropped meanwhile
 
-*2027-01-10 · lost-groups · open*
+*2027-01-10 · lost-groups · fixed*
 
 **Found by** [the check of an earlier fix](../../reviews/moves-and-vouchings.md#the-check-of-those-three-fixes), 2027-01-10.
 
@@ -8,6 +8,6 @@
 
 **Cause.** [That fix](bug-backup_omits_a_range_that_a_vouched_image_lacks.md) waits for the group to refuse the snapshot's definition. A group that has dropped the collection refuses none.
 
-**A way to fix it,** which has not been tried. Fail the read if the answer says `dropped`, and a range had moved to that group before its vouching. That would also fail some sound backups, once each.
+**Fix.** The read fails if a vouched group's answer says `dropped`, and the collection has ever moved a range. Some sound backups then begin again, once each.
 
-**Test.** The script of this name.
+**Test.** `nor_does_a_drop_hide_that_range_from_a_backup`, and the script of this name.

@@ -212,6 +212,15 @@ fn no_backup_leaves_out_a_range_that_a_vouched_disk_lacks() {
 }
 
 #[test]
+fn nor_does_a_drop_hide_that_range_from_a_backup() {
+    let mut cluster = Cluster::new(3).with_pallets();
+    forgetting(&mut cluster, G1, |cluster| move_site(cluster, 0, "g1"));
+    let refused = hold(&mut cluster);
+    drop_stock(&mut cluster);
+    assert_eq!(backed_up(&mut cluster, refused).unwrap_err().cause.code, Code::SnapshotUnavailable);
+}
+
+#[test]
 fn no_duplicate_gets_in_while_a_unique_index_is_built_again() {
     let mut cluster = Cluster::new(1);
     let documents = (0..20_000).map(|id| insert(rawdoc! { "_id": id, "label": id })).collect();

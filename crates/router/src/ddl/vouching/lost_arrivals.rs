@@ -66,8 +66,13 @@ impl Ddl {
         if !self.term(group).was_vouched_since(Term(0)) || !entry.is_served() || entry.moves.past.is_empty() {
             return Ok(());
         }
+        let held = self.call(group, Install::of(entry.definition()), None).await?.collection;
+        if held.dropped {
+            let message = "a vouched group has dropped the collection, and cannot tell whether it had all its ranges";
+            return Err(Cause::new(Code::SnapshotUnavailable, message));
+        }
         // An acceptance raises that time, but so does the trimming of the list of moves.
-        if self.call(group, Install::of(entry.definition()), None).await?.collection.placed_at <= time {
+        if held.placed_at <= time {
             return Ok(());
         }
         let then = self.read_catalog_at(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }, time).await?;
