@@ -159,12 +159,15 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A global index made an export fail in MongoDB](backups/bug-global_index_makes_an_export_fail_in_mongodb.md) | 2027-01-10 | fixed |
 | [A killed restore left an encrypted archive in the clear](backups/bug-killed_restore_leaves_an_encrypted_archive_in_the_clear.md) | 2027-01-10 | fixed |
 | [A lost group's restore brought back deletions that had left the history](backups/bug-lost_group_restore_brings_back_deletions_that_left_the_history.md) | 2027-01-10 | fixed |
+| [A lost group's restore doubled a key that was taken as it inserted](backups/bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) | 2027-01-10 | fixed |
 | [A lost group's restore doubled a prepared unique key](backups/bug-lost_group_restore_doubles_a_prepared_unique_key.md) | 2027-01-10 | fixed |
 | [A restored number runs again, for a user whom format 20 had dropped](backups/bug-dropped_users_restored_number_runs_again.md) | 2027-01-10 | fixed |
 | [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
+| [An import doubled a key that its target guards](backups/bug-import_doubles_a_key_that_its_target_guards.md) | 2027-01-10 | fixed |
 | [An import ignored an offset of whole hours](backups/bug-import_ignores_an_offset_of_whole_hours.md) | 2027-01-10 | fixed |
 | [An import or a migration brings back a hashed key's dropped index](backups/bug-import_mistakes_another_index_for_that_of_a_hashed_key.md) | 2027-01-10 | fixed |
 | [An import stored a column of decimal commas as text](backups/bug-import_stores_decimal_commas_as_text.md) | 2027-01-10 | fixed |
+| [An import took a short zone name for UTC](backups/bug-import_takes_a_short_zone_name_for_utc.md) | 2027-01-10 | fixed |
 | [An import with the wrong delimiter stored whole rows](backups/bug-import_with_the_wrong_delimiter_stores_whole_rows.md) | 2027-01-10 | fixed |
 | [Each segment of an archive listed the whole ledger](backups/bug-each_segment_of_an_archive_lists_the_whole_ledger.md) | 2027-01-10 | fixed |
 | [One reset upload began a base again](backups/bug-one_reset_upload_begins_a_base_again.md) | 2027-01-10 | fixed |
@@ -447,12 +450,17 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Vouching for both ends of a move deleted the last copy of a range](lost-groups/bug-vouching_for_both_ends_of_a_move_deletes_the_last_copy.md) | 2027-01-09 | fixed |
 | [`cluster down` made its routers count as killed](lost-groups/bug-cluster_down_makes_its_routers_count_as_killed.md) | 2027-01-09 | fixed |
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
+| [A backup omits a lost range of a collection that is dropped meanwhile](lost-groups/bug-backup_omits_a_lost_range_of_a_collection_dropped_meanwhile.md) | 2027-01-10 | fixed |
+| [A backup omits a range that a vouched image lacks](lost-groups/bug-backup_omits_a_range_that_a_vouched_image_lacks.md) | 2027-01-10 | fixed |
 | [A member that dies during a move is vouched for](lost-groups/bug-member_that_dies_during_a_move_is_vouched_for.md) | 2027-01-10 | fixed |
 | [A prepare of format 29 was taken on unsettled](lost-groups/bug-prepare_of_format_29_is_taken_on_unsettled.md) | 2027-01-10 | fixed |
+| [A retry ran twice once a range's loss was accepted](lost-groups/bug-retry_runs_twice_after_a_range_is_lost.md) | 2027-01-10 | fixed |
 | [A vouched catalog forgets a group's key zones](lost-groups/bug-vouched_catalog_forgets_a_groups_zones.md) | 2027-01-10 | fixed |
+| [A vouched disk hides a duplicate under a converted index](lost-groups/bug-vouched_disk_hides_a_duplicate_under_a_converted_index.md) | 2027-01-10 | fixed |
 | [A vouched image from before a move serves the range as empty](lost-groups/bug-vouched_image_from_before_a_move_serves_the_range_as_empty.md) | 2027-01-10 | fixed |
 | [A vouched recipient lacks what a removed group sent it](lost-groups/bug-vouched_recipient_lacks_what_a_removed_group_sent_it.md) | 2027-01-10 | fixed |
 | [A vouching drops a unique index everywhere](lost-groups/bug-vouching_drops_a_unique_index_everywhere.md) | 2027-01-10 | fixed |
+| [The broken index of a unique shard key stops writes for good](lost-groups/bug-broken_index_of_a_unique_shard_key_stops_writes_for_good.md) | 2027-01-10 | fixed |
 
 ## Operations
 
@@ -680,6 +688,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
 | [A new router followed the catalog's replaced machine](replication/bug-new_router_follows_the_catalogs_replaced_machine.md) | 2027-01-10 | fixed |
+| [One machine's uptime leaps, and stops both its peers](replication/bug-one_machines_uptime_leaps_and_stops_both_its_peers.md) | 2027-01-10 | fixed |
 
 ## Retries
 
@@ -945,5 +954,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Expiry aborted the transaction that made its collection](transactions/bug-expiry_aborts_the_transaction_that_makes_its_collection.md) | 2027-01-09 | fixed |
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
+| [A batch was sent back by each of its groups](transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | 2027-01-10 | fixed |
 | [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
+| [A write in a full pool can use up its driver's retries (open)](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | open |
+| [Queued transactions took the connection that their holder needed](transactions/bug-queued_transactions_take_the_connection_that_their_holder_needs.md) | 2027-01-10 | fixed |
+| [Transactions that only read took turns at a busy document](transactions/bug-transactions_that_only_read_take_turns_at_a_busy_document.md) | 2027-01-10 | fixed |
 | [Transactions' upserts of one `_id` race under the command's collation](transactions/bug-transactions_upserts_of_one_id_race_under_the_commands_collation.md) | 2027-01-10 | fixed |

@@ -255,3 +255,5 @@ The problem, the options that were tried, and why one was chosen.
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
 | [What a status costs a large cluster](cheap-statuses.md) | 2027-01-08 | current |
 | [Every retryable write claims its number](every-write-claims.md) | 2027-01-09 | current |
+| [Reads that are never followed by a write take no lock](readers-that-never-write.md) | 2027-01-10 | current |
+| [Waiters give their connections back](full-pools.md) | 2027-01-10 | current |

@@ -15,6 +15,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
 | [An independent check of upgrades, backups, archives and migration](check-of-the-tools-before-the-last-landing.md) | 2027-01-09 | record |
+| [An independent check of the tools, rebuilt indexes and long pasts](tools-indexes-and-long-pasts.md) | 2027-01-10 | record |
 
 ## Catalog
 
@@ -44,6 +45,7 @@ Checks and hunts, and the tools that they used.
 | [Checking change streams and frameworks through outages and an upgrade](check-of-streams-and-frameworks.md) | 2027-01-09 | record |
 | [Checking drivers, streams and routers that pose as a replica set](check-of-clients-and-streams-at-0-3-0.md) | 2027-01-09 | record |
 | [Statuses and numbers after a lost group](check-of-the-fixes-to-statuses.md) | 2027-01-09 | record |
+| [Moves, vouchings and restored machines, after their redesign](moves-and-vouchings.md) | 2027-01-10 | record |
 
 ## Operations
 
@@ -168,6 +170,8 @@ Checks and hunts, and the tools that they used.
 | [Two hours of faults, after moves learnt to keep their progress](hours-of-faults-after-the-drain-fix.md) | 2027-01-08 | record |
 | [Archives under hung routers, and what the last check had left](archives-under-hangs.md) | 2027-01-09 | record |
 | [The last hour of faults, which failed](the-last-hour-of-faults.md) | 2027-01-09 | record |
+| [A check of the routers' changes since 0.4.0](routers-after-format-32.md) | 2027-01-10 | record |
+| [Every promise, with full pools and format 32](promises-with-full-pools-and-format-32.md) | 2027-01-10 | record |
 
 ## Transactions
 
