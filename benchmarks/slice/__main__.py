@@ -59,9 +59,11 @@ def show(name: str, part: dict[str, Any]) -> None:
     each = {kind: part[f"{kind}_per_write"] for kind in ("requests", "packets", "entries", "syncs")}
     print(f"  for each write: {pairs(each, '.2f')} ({pairs(part['packets_per_write_by_path'], '.1f')})")
     print(f"  primary, a second: {pairs(part['primary_per_s'], ',.0f')}")
-    for process in ("primary", "router", *network.PATHS):
+    for process in ("primary", "router"):
         loads = [f"{load['thread']} {load['running']:.0%} (+{load['waiting']:.0%} waiting)" for load in part["threads"][process]]
         print(f"  {process} threads: {', '.join(loads)}")
+    loads = [f"{use} {load['mean']:.0%} ({load['max']:.0%})" for use, load in part["cores"].items()]
+    print(f"  cores' load, and the busiest's: {', '.join(loads)}")
     sys.stdout.flush()
 
 

@@ -1,5 +1,6 @@
 """Gives each measured thread a core of its own, as it would have a machine. Left alone, Linux stacks them beside idle cores."""
 
+import collections
 import contextlib
 import math
 import multiprocessing
@@ -23,15 +24,18 @@ class Seating:
     def __init__(self) -> None:
         self._cores = sorted(os.sched_getaffinity(0))
         self._dealt = 0
+        self.by_use: dict[str, list[int]] = collections.defaultdict(list)
         self._of_process: dict[int, list[int]] = {}
         self._of_thread: dict[int, list[int]] = {}
 
-    def take(self, count: int) -> list[int]:
+    def take(self, use: str, count: int) -> list[int]:
         self._dealt += count
-        return [self._cores[index % len(self._cores)] for index in range(self._dealt - count, self._dealt)]
+        taken = [self._cores[index % len(self._cores)] for index in range(self._dealt - count, self._dealt)]
+        self.by_use[use] += taken
+        return taken
 
-    def take_rest(self) -> list[int]:
-        return self.take(max(1, len(self._cores) - self._dealt))
+    def take_rest(self, use: str) -> list[int]:
+        return self.take(use, max(1, len(self._cores) - self._dealt))
 
     def seat(self, pid: int | None, cores: list[int], main_thread: list[int] | None = None) -> None:
         assert pid and cores, f"process {pid} is not running, or has no cores"
@@ -62,6 +66,8 @@ class Seating:
         finally:
             stop.set()
             pinner.join()
+            # This process may have had a seat too, and the next part deals out the cores that it finds.
+            os.sched_setaffinity(0, self._cores)
 
 
 def seat_cluster(seating: Seating, processes: list[Process], hub: Process | None, hub_cores: float) -> list[int]:
@@ -69,21 +75,21 @@ def seat_cluster(seating: Seating, processes: list[Process], hub: Process | None
     routers = [process for process in processes if not process.group]
     nodes = [process for process in processes if process.group]
     if len(routers) == 1:
-        seating.seat(routers[0].pid, seating.take(4))
-        seating.spread(nodes, seating.take_rest())
+        seating.seat(routers[0].pid, seating.take("routers", 4))
+        seating.spread(nodes, seating.take_rest("nodes"))
         return []
-    own = seating.take(math.ceil(hub_cores)) if hub else []
+    own = seating.take("hub", math.ceil(hub_cores)) if hub else []
     if hub:
         seating.seat(hub.pid, own[1:] or own, main_thread=own[:1])
     primaries = [node for node in nodes if node.state == "primary" and node.group != "catalog"]
-    shared = seating.take(5)
+    shared = seating.take("nodes", 5)
     for primary in primaries:
         if primary != hub:
-            seating.seat(primary.pid, shared, main_thread=seating.take(1))
+            seating.seat(primary.pid, shared, main_thread=seating.take("deciding", 1))
     for node in nodes:
         if node not in primaries:
             seating.seat(node.pid, shared)
-    rest = seating.take_rest()
+    rest = seating.take_rest("routers")
     for router in routers:
         seating.seat(router.pid, rest)
     return own

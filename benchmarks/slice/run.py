@@ -36,11 +36,10 @@ def run_part(part: Part, options: argparse.Namespace) -> dict[str, Any]:
         processes = cluster.status()
         primaries = [process for process in processes if process.state == "primary" and process.group != "catalog"]
         hub = next((primary for primary in primaries if primary.group == hub_group), None)
-        _pin(stack, processes, hub, options.hub_cores, job.pid, delays.line_pids)
+        cores_by_use = _pin(stack, processes, hub, options.hub_cores, job.pid, delays.line_pids)
         router = next(process for process in processes if not process.group)
         watched = {"primary": hub or primaries[0], "router": router}
-        pids = {name: process.pid or 0 for name, process in watched.items()} | {"job": job.pid}
-        pids |= dict(zip(network.PATHS, delays.line_pids, strict=True))
+        pids = {name: process.pid or 0 for name, process in watched.items()}
 
         time.sleep(max(0, job.began_s + WARM_UP_S - time.monotonic()))
         delays.round_trips_ms.clear()
@@ -52,6 +51,7 @@ def run_part(part: Part, options: argparse.Namespace) -> dict[str, Any]:
 
     figures = _figures(report, interval, processes) | {"round_trip_ms": round_trip_ms}
     figures["primary_per_s"] = {counter: interval.per_s(counter, [watched["primary"]]) for counter in PRIMARY_COUNTERS}
+    figures["cores"] = {use: interval.core_loads(numbers) for use, numbers in cores_by_use.items()}
     return figures | {"threads": {name: interval.thread_loads(name) for name in pids}}
 
 
@@ -89,15 +89,20 @@ def _await_start(job: _Job) -> str | None:
     raise ClusterError(f"the job did not start: {line}")
 
 
-def _pin(stack: contextlib.ExitStack, processes: list[Process], hub: Process | None, hub_cores: float, job: int, lines: list[int]) -> None:
+def _pin(
+    stack: contextlib.ExitStack, processes: list[Process], hub: Process | None, hub_cores: float, job: int, lines: list[int]
+) -> dict[str, list[int]]:
     seating = cores.Seating()
     for line in lines:
-        seating.seat(line, seating.take(1))
-    seating.seat(job, seating.take(JOB_CORES))
+        seating.seat(line, seating.take("delay_lines", 1))
+    of_job = seating.take("job", JOB_CORES)
+    for pid in (job, os.getpid()):
+        seating.seat(pid, of_job)
     of_hub = cores.seat_cluster(seating, processes, hub, hub_cores)
     if of_hub and len(of_hub) > hub_cores:
         stack.enter_context(cores.stolen(of_hub[0], len(of_hub) - hub_cores))
     stack.enter_context(seating.enforced())
+    return seating.by_use
 
 
 def _figures(report: dict[str, Any], interval: Interval, processes: list[Process]) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import os
 import re
 import time
 import urllib.request
@@ -13,6 +14,7 @@ from benchmarks.slice.network import Network
 from drills.cluster import Process
 
 COUNTER = re.compile(r"^(?:waybill_)?(\w+)_total(?:\{.*\})? (\S+)$", re.MULTILINE)
+IDLE_TICKS = re.compile(r"^cpu(\d+) \d+ \d+ \d+ (\d+) (\d+)", re.MULTILINE)
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # A thread that uses less of a core is left out of the report.
 LOAD_SHOWN_MIN = 0.02
@@ -32,14 +34,16 @@ class Sample:
     # Each of these is by the process's name.
     counters: dict[str, dict[str, float]]
     threads: dict[str, dict[int, ThreadTime]]
+    # By the core's number, since the machine started.
+    idle_s: dict[int, float]
 
     @staticmethod
     def take(processes: list[Process], network: Network, watched: dict[str, int]) -> "Sample":
         threads = {name: _thread_times(pid) for name, pid in watched.items()}
-        at_s, packets = time.monotonic(), network.packets()
+        at_s, idle_s, packets = time.monotonic(), _idle_times(), network.packets()
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
             counters = dict(zip((process.name for process in processes), pool.map(_counters, processes), strict=True))
-        return Sample(at_s, packets, counters, threads)
+        return Sample(at_s, packets, counters, threads, idle_s)
 
 
 @dataclass(frozen=True)
@@ -60,6 +64,10 @@ class Interval:
         gains = [after[counter] - before.get(counter, 0) for before, after in pairs if counter in after]
         return sum(gains) / self.seconds if gains else None
 
+    def core_loads(self, cores: list[int]) -> dict[str, float]:
+        loads = [1 - (self.after.idle_s[core] - self.before.idle_s[core]) / self.seconds for core in cores]
+        return {"mean": sum(loads) / len(loads), "max": max(loads)}
+
     def thread_loads(self, name: str) -> list[dict[str, str | float]]:
         """For each busy thread, the share of the time in which it ran, and in which it waited for a core."""
         loads: list[dict[str, str | float]] = []
@@ -76,6 +84,11 @@ def _counters(process: Process) -> dict[str, float]:
     for name, value in COUNTER.findall(DIRECT.open(f"{process.http}/metrics", timeout=30).read().decode()):
         found[name] += float(value)
     return found
+
+
+def _idle_times() -> dict[int, float]:
+    ticks = IDLE_TICKS.findall(Path("/proc/stat").read_text())
+    return {int(core): (int(idle) + int(awaiting_disk)) / os.sysconf("SC_CLK_TCK") for core, idle, awaiting_disk in ticks}
 
 
 def _thread_times(pid: int) -> dict[int, ThreadTime]:
