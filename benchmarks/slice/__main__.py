@@ -48,7 +48,8 @@ def show(name: str, part: dict[str, Any]) -> None:
     def pairs(values: dict[str, float | None], form: str) -> str:
         return ", ".join(f"{key} {value:{form}}" for key, value in values.items() if value is not None)
 
-    print(f"{name}: a second, {pairs({kind: part[f'{kind}_per_s'] for kind in ('writes', 'reads', 'txns', 'txns_offered')}, ',.0f')}")
+    rates = {kind: part[f"{kind}_per_s"] for kind in ("writes", "reads", "txns", "txns_offered", "busiest_txns")}
+    print(f"{name}: a second, {pairs(rates, ',.0f')}")
     print(f"  move, ms: p50 {part['txn_p50_ms']:.1f}, p99 {part['txn_p99_ms']:.1f}; {part['txn_retries']} reruns", end="; ")
     print(f"backlog at the end {part['backlog_at_end']}; round trip {pairs(part['round_trip_ms'], '.2f')}")
     print(f"  {'':18}{'total':>8}" + "".join(f"{phase:>8}" for phase in PHASES))

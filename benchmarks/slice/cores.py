@@ -13,6 +13,7 @@ from pathlib import Path
 from drills.cluster import Process
 
 CORES_NEEDED = 32
+SECONDARIES_CORES = 4
 REPIN_EVERY_S = 0.2
 # A hub that has part of a core loses the rest of each such period, as it would to another process.
 THEFT_PERIOD_S = 0.003
@@ -82,7 +83,7 @@ def seat_cluster(seating: Seating, processes: list[Process], hub: Process | None
     if hub:
         seating.seat(hub.pid, own[1:] or own, main_thread=own[:1])
     primaries = [node for node in nodes if node.state == "primary" and node.group != "catalog"]
-    shared = seating.take("nodes", 5)
+    shared = seating.take("nodes", SECONDARIES_CORES)
     for primary in primaries:
         if primary != hub:
             seating.seat(primary.pid, shared, main_thread=seating.take("deciding", 1))

@@ -15,7 +15,10 @@ CROSSING_S = 0.0005 - HOLD_S
 # The length of a packet that only acknowledges: the headers of IP and TCP, with timestamps.
 BARE_BYTES = 52
 PATHS = ("to_nodes", "to_routers", "between_members")
-LINES_PER_PATH = 1
+# A line also does the receiver's kernel work and wakes it, so it fills at about 70,000 packets a second in a virtual machine.
+LINES = 6
+# Each direction of a connection keeps to one line, and so stays in order.
+FLOW = "jhash ip saddr . ip daddr . tcp sport . tcp dport"
 
 
 @dataclass
@@ -48,13 +51,13 @@ def delayed(cluster: Cluster, round_trip_ms: float) -> Iterator[Network]:
     nodes = [process for process in cluster.status() if process.group]
     with contextlib.ExitStack() as stack:
         rules, pids = [], []
-        for path, (senders, receivers) in zip(PATHS, [(routers, nodes), (nodes, routers), (nodes, nodes)], strict=True):
-            [match] = between(senders, receivers, one_way=True)
+        for path, ends in zip(PATHS, [(routers, nodes), (nodes, routers), (nodes, nodes)], strict=True):
+            [match] = between(*ends, one_way=True)
             rules.append(f'{match} ip length > {BARE_BYTES} counter comment "{path}"')
-            for line in range(min(1 if senders is receivers else LINES_PER_PATH, len(routers))):
-                device, pid = stack.enter_context(delay_line(max(0, round_trip_ms / 2000 - CROSSING_S)))
-                [match] = between(*(side[line::LINES_PER_PATH] if side is routers else side for side in (senders, receivers)), one_way=True)
-                rules.append(f'{match} fwd to "{device}"')
-                pids.append(pid)
+        [match] = between(routers + nodes, routers + nodes, one_way=True)
+        for line in range(LINES):
+            device, pid = stack.enter_context(delay_line(max(0, round_trip_ms / 2000 - CROSSING_S)))
+            rules.append(f'{FLOW} mod {LINES} seed 0 == {line} {match} fwd to "{device}"')
+            pids.append(pid)
         stack.enter_context(cluster.firewall.rules("netdev", 'ingress device "lo"', rules))
         yield Network(cluster.firewall.table, pids, stack.enter_context(probing(routers[0], nodes[0])))

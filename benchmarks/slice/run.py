@@ -19,8 +19,11 @@ from drills.launcher import REPOSITORY, ClusterError
 
 JOB = REPOSITORY / "target/benchmarks/stock-driver"
 PORT = 27017
-WARM_UP_S = 6
-JOB_CORES = 6
+# The load rises by these multiples, for so many seconds each, since a cold start at the whole of it leaves a backlog.
+WARM_UP = ((0.2, 2), (0.6, 2), (1, 2))
+WARM_UP_S = sum(seconds for _, seconds in WARM_UP)
+JOB_CORES = 5
+CONNECTIONS_AT_START = 2000
 PRIMARY_COUNTERS = ("statements", "pages", "entries_proposed", "lock_waits", "wounds", "backlogged", "overloaded")
 
 
@@ -61,8 +64,9 @@ class _Job(subprocess.Popen[str]):
 
 @contextlib.contextmanager
 def _job(cluster: Cluster, part: Part, options: argparse.Namespace) -> Iterator[_Job]:
-    flags = [f"--uri={cluster.uri}?localThresholdMS=1000", f"--steps=1x{WARM_UP_S},1x{options.seconds}", "--keep", "--docs=30000"]
-    flags += [f"--clients={options.clients}", f"--connections={options.clients // 5}", *part.job_flags(options.multiple, options.busiest)]
+    steps = ",".join(f"{multiple}x{seconds}" for multiple, seconds in (*WARM_UP, (1, options.seconds)))
+    flags = [f"--uri={cluster.uri}?localThresholdMS=1000", f"--steps={steps}", "--keep", "--docs=30000"]
+    flags += [f"--clients={options.clients}", f"--connections={CONNECTIONS_AT_START}", *part.job_flags(options.multiple, options.busiest)]
     environment = os.environ | {"GOMAXPROCS": str(JOB_CORES)}
     with _Job([JOB, *flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment) as job:
         try:
@@ -107,7 +111,7 @@ def _pin(
 
 def _figures(report: dict[str, Any], interval: Interval, processes: list[Process]) -> dict[str, Any]:
     step, timeline = report["steps"][-1], report["timeline"][WARM_UP_S:]
-    done = {kind: sum(second[kind] for second in timeline) / len(timeline) for kind in ("writes", "txns", "reads")}
+    done = {kind: sum(second[kind] for second in timeline) / len(timeline) for kind in ("writes", "txns", "busiest_txns", "reads")}
     writes = max(done["writes"], 1)
     packets = {path: rate / writes for path, rate in interval.packets_per_s().items()}
     counters = {"requests": "node_requests", "entries": "entries_proposed", "syncs": "log_syncs", "cpu_s": "process_cpu_seconds"}
