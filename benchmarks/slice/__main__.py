@@ -64,7 +64,7 @@ def show(name: str, part: dict[str, Any]) -> None:
         loads = [f"{load['thread']} {load['running']:.0%} (+{load['waiting']:.0%} waiting)" for load in part["threads"][process]]
         print(f"  {process} threads: {', '.join(loads)}")
     loads = [f"{use} {load['mean']:.0%} ({load['max']:.0%})" for use, load in part["cores"].items()]
-    print(f"  cores' load, and the busiest's: {', '.join(loads)}")
+    print(f"  cores' load, and the busiest's: {', '.join(loads)}; {part['cores_stolen']:.2f} cores stolen by the host")
     sys.stdout.flush()
 
 

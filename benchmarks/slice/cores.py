@@ -13,7 +13,7 @@ from pathlib import Path
 from drills.cluster import Process
 
 CORES_NEEDED = 32
-SECONDARIES_CORES = 4
+SECONDARIES_CORES = 5
 REPIN_EVERY_S = 0.2
 # A hub that has part of a core loses the rest of each such period, as it would to another process.
 THEFT_PERIOD_S = 0.003

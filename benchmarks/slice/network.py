@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import statistics
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ CROSSING_S = 0.0005 - HOLD_S
 BARE_BYTES = 52
 PATHS = ("to_nodes", "to_routers", "between_members")
 # A line also does the receiver's kernel work and wakes it, so it fills at about 70,000 packets a second in a virtual machine.
-LINES = 6
+LINES = 5
 # Each direction of a connection keeps to one line, and so stays in order.
 FLOW = "jhash ip saddr . ip daddr . tcp sport . tcp dport"
 
@@ -60,4 +61,8 @@ def delayed(cluster: Cluster, round_trip_ms: float) -> Iterator[Network]:
             rules.append(f'{FLOW} mod {LINES} seed 0 == {line} {match} fwd to "{device}"')
             pids.append(pid)
         stack.enter_context(cluster.firewall.rules("netdev", 'ingress device "lo"', rules))
-        yield Network(cluster.firewall.table, pids, stack.enter_context(probing(routers[0], nodes[0])))
+        # The probe's thread inherits this priority, so that it times the network and not a wait for its core.
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        round_trips_ms = stack.enter_context(probing(routers[0], nodes[0]))
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        yield Network(cluster.firewall.table, pids, round_trips_ms)

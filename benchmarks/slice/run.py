@@ -52,7 +52,7 @@ def run_part(part: Part, options: argparse.Namespace) -> dict[str, Any]:
         assert job.stdout
         report = json.load(job.stdout)
 
-    figures = _figures(report, interval, processes) | {"round_trip_ms": round_trip_ms}
+    figures = _figures(report, interval, processes) | {"round_trip_ms": round_trip_ms, "cores_stolen": interval.cores_stolen()}
     figures["primary_per_s"] = {counter: interval.per_s(counter, [watched["primary"]]) for counter in PRIMARY_COUNTERS}
     figures["cores"] = {use: interval.core_loads(numbers) for use, numbers in cores_by_use.items()}
     return figures | {"threads": {name: interval.thread_loads(name) for name in pids}}

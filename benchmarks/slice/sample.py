@@ -36,6 +36,7 @@ class Sample:
     threads: dict[str, dict[int, ThreadTime]]
     # By the core's number, since the machine started.
     idle_s: dict[int, float]
+    stolen_s: float
 
     @staticmethod
     def take(processes: list[Process], network: Network, watched: dict[str, int]) -> "Sample":
@@ -43,7 +44,7 @@ class Sample:
         at_s, idle_s, packets = time.monotonic(), _idle_times(), network.packets()
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
             counters = dict(zip((process.name for process in processes), pool.map(_counters, processes), strict=True))
-        return Sample(at_s, packets, counters, threads, idle_s)
+        return Sample(at_s, packets, counters, threads, idle_s, _stolen_time())
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,9 @@ class Interval:
         pairs = [(self.before.counters[process.name], self.after.counters[process.name]) for process in processes]
         gains = [after[counter] - before.get(counter, 0) for before, after in pairs if counter in after]
         return sum(gains) / self.seconds if gains else None
+
+    def cores_stolen(self) -> float:
+        return (self.after.stolen_s - self.before.stolen_s) / self.seconds
 
     def core_loads(self, cores: list[int]) -> dict[str, float]:
         loads = [1 - (self.after.idle_s[core] - self.before.idle_s[core]) / self.seconds for core in cores]
@@ -89,6 +93,11 @@ def _counters(process: Process) -> dict[str, float]:
 def _idle_times() -> dict[int, float]:
     ticks = IDLE_TICKS.findall(Path("/proc/stat").read_text())
     return {int(core): (int(idle) + int(awaiting_disk)) / os.sysconf("SC_CLK_TCK") for core, idle, awaiting_disk in ticks}
+
+
+def _stolen_time() -> float:
+    """The seconds for which this virtual machine's cores have waited for its host's."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def _thread_times(pid: int) -> dict[int, ThreadTime]:
