@@ -1,4 +1,4 @@
-"""Runs the slice: `make slice ARGS="--round-trip-ms 3 --hub-cores 0.67"`. It needs root. The last line is JSON.
+"""Runs the slice: `make slice ARGS="--round-trip-ms 3 --hub-cores 2.67"`. It needs root. The last line is JSON.
 
 The binary is `$WAYBILL`, or else the release build. It exits 1 on a wrong answer, or an audit that did not end cleanly.
 """

@@ -1,7 +1,7 @@
 // A delay line for kernels without netem: `delay HOLD`, with a tap device as its standard input.
 //
 // It writes each IPv4 frame back to the device once it has held it for so long, in the order of arrival. It wakes every
-// 100 µs, as a network card that moderates its interrupts does, and passes about 150,000 frames a second.
+// 100 µs, as a network card that moderates its interrupts does, and passes about 70,000 frames a second in a virtual machine.
 package main
 
 import (
