@@ -6,7 +6,7 @@ An independent check, on `quick` builds and a shared machine of 32 cores. **No r
 
 [The list of promises](../../drills/promises/PROMISES.md) gains P104 to P125. The new workload `pools` has 180 workers crowd one document through pools of 3, 8 and 20 connections. Nobody else has checked it. No existing drill's expectations changed.
 
-The first two runs are of `146b81c3`, before waiters were sent back. The rest are of `ef47817b`. **Nothing that merged after that was run.** Load is the machine's load average over a minute, at its least and greatest.
+The first two runs are of `146b81c3`, before waiters were sent back. The rest are of `ef47817b`. [A second check](#a-second-check-of-what-merged-later) ran what merged after that. Load is the machine's load average over a minute, at its least and greatest.
 
 ## Recorded histories
 
@@ -50,3 +50,48 @@ The failed run also fell up to 15 s behind while its ballast was written, at a l
 - What readers cost a busy document's writers (P110). That a move into a group with a member down is refused (P113): only that answers stayed right meanwhile.
 - Backups, restores, archives, zones, expiry, global indexes, changes to names in `promises`, reads on secondaries, groups of five, and `--logins`. Wrong clocks and full disks came only from `chaos`.
 - Full pools with any driver but Go's under faults. A lost group beside full pools. The customer's scale (P52).
+
+## A second check, of what merged later
+
+Another independent check, on a `quick` build whose last change was "vouching: fail a backup of a collection that a vouched group has dropped".
+**No run lost data or gave a wrong answer. That last change can make a sound backup fail.** Each drill was run once.
+
+| Run | Load | Result |
+|---|--:|---|
+| `promises`, 110431, with the workloads and faults of 110324 | 4–33 | Holds. 10 faults, and 250,594 operations succeeded. 13 got error 462, and were not traced. No single fault kept a group from writing for more than 1.3 s, but for a stall of 2.0 s in a rolling restart |
+| `long-partition` | 28–37 | Passes, with no failed operation. The resync kept 99.5% of the throughput |
+| `prepared-failover` | 24–32 | Passes. With 3,001 prepared, the first write came after 0.42 s. The main job's p99 was 159 ms |
+| `coordinator-loss` | 20–25 | Passes. 10,000 settled in 0.95 s |
+
+### Found: drops can fail every backup, once a group has been vouched for
+
+The manual says that a collection which is dropped during a backup "is copied as it was". That is no longer so if the collection has ever moved a range, and a group that it is read from has ever been vouched for.
+The vouching may be older than the collection, and nothing need have been lost. The backup starts again only twice. It says so when it fails, and gives no wrong copy.
+
+We vouched for g1 on a current image. Then we made 14 sharded collections, moved a range of each to g1, and dropped one a second during a backup that took 3 s.
+All three attempts met error 246, and the command exited 1 with "no backup was made". Before the vouching, the same steps gave a whole backup.
+`check_had_its_ranges` asks only whether the group was ever vouched for. It could pass a collection whose moves all came after the last vouching. `tests/bugs` has no script of this yet.
+
+### The fixes
+
+Each was read. The script of each of the first five was run once, and exited 0.
+
+| Fix | What else was tried | Verdict |
+|---|---|---|
+| "vouching: pass a lost range's receipts on again" | Nothing | No fault found |
+| "router: send a waiting batch back from only one of its groups" | An unordered batch, a client's `bulkWrite` over two collections, an update without its shard key and one by `$in`, each for 5 s in a full pool | None of 2,117 writes failed |
+| "restore: have the group check a put-back document's keys" | `sharesKeysWith` naming nobody, a wrong or absent holder, the document itself, or one holder of two; and malformed lists. On a capped and a plain collection | Only the true holder excuses a key. Collated `_id`s and the ordered import were only read |
+| "server: start a node afresh when it has lost uptime" | Nothing | No fault found. A new run draws a new boot number, so one leap cannot start it twice |
+| "vouching: fail a backup of a collection that a vouched group has dropped" | See above | It ends the wrong backup, and refuses too much |
+| "catalog: show no events for an index that is built again" | 12 creations, drops and `collMod`s on each of a capped, a plain, a collated and a sharded collection. An archive restored to five times among such steps | Each step gave exactly its one event, and each restore had the right indexes |
+
+The last hides a drop and a creation only if one write to the catalog makes both, and `listIndexes` shows the two alike. We found no such write but a renewal's. `migrate` compares definitions, and was not run for this. Nor was a renewal by `finalize`.
+
+### The tests that were changed
+
+| Test | Verdict |
+|---|---|
+| `test_an_index_keeps_equal_keys_in_the_order_of_insertion`, which now hints | As strict about the index's order. It no longer demands that the planner choose the index, which nothing promises: 1 of 27 such finds scanned the collection |
+| `test_the_roles_suffice_behind_locked_doors_and_users_come_back` | As strict, for behaviour that has changed. Without `clusterMonitor` the export of a sharded collection now exits 1, as the changelog says. The test demands that, and still compares an exported and imported copy |
+| `begin_since_loss`, in `losses.rs` and `evidence.rs` | As strict, by reading. The assertions are unchanged, and the newer time keeps the new refusal from satisfying them. A new test covers the older time. It does not ask the status of an ID that had committed in the lost group, and is then refused so |
+| `stopped_migrations_late_delete_erases_documents_after_the_cut_over` and `stopped_migrations_late_write_lands_in_mongodb` | Stricter: each keeps its late delete, and adds a late replacement. Both exit 0. Cut down to their late deletes and drop, both still show the bug on 0.3.0. The second first exited 2, since we had not set `MONGODB_BIN` |
