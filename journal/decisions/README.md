@@ -85,6 +85,12 @@ The problem, the options that were tried, and why one was chosen.
 | [Keeping drivers through a short cut, and through a rolling restart](drivers-through-cuts-and-restarts.md) | 2027-01-10 | current |
 | [Thin LTO for release builds](thin-lto.md) | 2027-01-10 | current |
 
+## Performance
+
+| Page | Date | Status |
+|---|---|---|
+| [The slice: parts of the full-size cluster, on one machine](the-slice.md) | 2027-01-10 | current |
+
 ## Queries
 
 | Page | Date | Status |

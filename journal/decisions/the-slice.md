@@ -33,7 +33,7 @@ The prototype ran a release with a profile, three routers and Xeon cores. The sl
 | Packets between routers and nodes | 21 | 20.5 | |
 | Packets between members | 6.6 | 3.5 | A group proposes about 1,040 entries a second at half the peak and at the whole, with four packets each. The 6.6 was on loopback, where entries probably go more often |
 
-## It does not reproduce the starvation at full size
+## The starvation at full size
 
 There, a third of the moves were not done, with a p99 of 22 to 30 s. These are single runs of `hub`, with even items and 10 ms asked for:
 
@@ -44,7 +44,18 @@ There, a third of the moves were not done, with a p99 of 22 to 30 s. These are s
 | 2.67, with the first, saturated lines | 95 | 1,864 | Many never started | 61; 33% |
 | 0.67, likewise | 45 | 1,770 | Many never started | 35; 63% |
 
-The last two do not count: the lines were full, and plain writes waited for clients too. What the slice lacks is not yet known. These candidates are untested:
-the hub's link thread and workers keep whole cores at 2.67; it gets about 4,600 claims a second, and not 5,800 (reasoned); routers and other primaries lose no time; and the delay has no jitter.
+The last two do not count: the lines were full, and plain writes waited for clients too.
+
+**With two thirds of a core for the hub's whole process, and the five lines, it does fall behind.** These runs are of 011816ed with its profile, for 10 s each:
+
+| Real round trip, ms | Moves done, of 2,800 | p50; p99 | Backlog at the end | Requests for each write |
+|--:|--:|--:|--:|--:|
+| 10.6 | 1,658 | 7.3 s; over 1% failed or never started | 65,112 | 38 |
+| 10.4 | 1,519 | 6.5 s; likewise | 61,430 | 38 |
+| 4.0 | 2,250 | 2.3; 4.8 s | 27,487 | 27 |
+
+That is the collapse of the moves, but not its unfairness: plain writes and reads fell behind too, since nearly all of this part's go to the hub, and share its clients.
+Its deciding thread also ran only 32% of the time, against 60 to 67% at full size. At 2.67, which matches that, nothing starves. What that lacks is not yet known:
+the hub's link thread and workers keep whole cores; it gets about 4,600 claims a second, and not 5,800 (reasoned); routers and other primaries lose no time; and the delay has no jitter.
 
 `hub` at twice the peak collapses, with the deciding thread at 90%, but the job's and the routers' cores are then 80 to 86% busy too. So that row measures this machine as well as the hub.

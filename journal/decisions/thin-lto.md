@@ -16,6 +16,8 @@ that it was recorded with. Five groups on tmpfs ran `waybill bench` flat out wit
 | Writes per CPU-second, in order | 1,266; 1,531; 1,624; 1,619; 1,612; 1,668; 1,573 | 1,361; 1,535; 1,629; 1,581; 1,599; 1,557; 1,516 |
 | Their median | 1,612 | 1,557 |
 
+A later build from nothing, with RocksDB and beside the installing of other tools, took 401 s. So `make demo` is still over the six minutes that we wanted.
+
 **Chosen: thin.** The medians differ by 3.4%, and the median of the seven pairs by 0.8%. Both are inside the spread of either build, so these runs do not show
 that the cost is under the 2% that we allowed ourselves. In the first pair the host took time from both.
 

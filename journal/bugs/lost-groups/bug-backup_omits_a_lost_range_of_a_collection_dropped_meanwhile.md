@@ -8,6 +8,8 @@
 
 **Cause.** [That fix](bug-backup_omits_a_range_that_a_vouched_image_lacks.md) waits for the group to refuse the snapshot's definition. A group that has dropped the collection refuses none.
 
-**Fix.** The read fails if a vouched group's answer says `dropped`, and the collection has ever moved a range. Some sound backups then begin again, once each.
+**Fix.** The read fails if a vouched group's answer says `dropped`, and the collection may have moved a range before the vouching. A sound backup then begins again, once for each such collection.
+
+**What failed.** The first fix counted every move. An independent check dropped one new collection a second, long after a vouching, and every backup failed.
 
 **Test.** `nor_does_a_drop_hide_that_range_from_a_backup`, and the script of this name.

@@ -221,6 +221,17 @@ fn nor_does_a_drop_hide_that_range_from_a_backup() {
 }
 
 #[test]
+fn a_drop_fails_no_backup_of_what_moved_only_after_the_vouching() {
+    let mut cluster = Cluster::new(3);
+    forgetting(&mut cluster, G1, |_| {});
+    let mut cluster = cluster.with_pallets();
+    move_site(&mut cluster, 0, "g1");
+    let held = hold(&mut cluster);
+    drop_stock(&mut cluster);
+    assert_eq!(backed_up(&mut cluster, held).unwrap(), 3);
+}
+
+#[test]
 fn no_duplicate_gets_in_while_a_unique_index_is_built_again() {
     let mut cluster = Cluster::new(1);
     let documents = (0..20_000).map(|id| insert(rawdoc! { "_id": id, "label": id })).collect();

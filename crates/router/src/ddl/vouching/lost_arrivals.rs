@@ -6,7 +6,7 @@
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{GroupId, Install, Term, Timestamp, VersionGate, request};
+use waybill_protocol::{GroupId, Install, Ownership, Term, Timestamp, VersionGate, request};
 
 use crate::ddl::Ddl;
 use crate::error::Cause;
@@ -67,7 +67,9 @@ impl Ddl {
             return Ok(());
         }
         let held = self.call(group, Install::of(entry.definition()), None).await?.collection;
-        if held.dropped {
+        // Only a move from before the vouching can have been lost, and a long list may have had such moves trimmed.
+        let (past, reconciled_at) = (&entry.moves.past, self.reconcile(group).await?);
+        if held.dropped && (past[0].time <= reconciled_at || past.len() >= Ownership::MOVES_KEPT_MIN) {
             let message = "a vouched group has dropped the collection, and cannot tell whether it had all its ranges";
             return Err(Cause::new(Code::SnapshotUnavailable, message));
         }
