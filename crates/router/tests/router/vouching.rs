@@ -226,9 +226,9 @@ fn a_drop_fails_no_backup_of_what_moved_only_after_the_vouching() {
     forgetting(&mut cluster, G1, |_| {});
     let mut cluster = cluster.with_pallets();
     move_site(&mut cluster, 0, "g1");
-    let held = hold(&mut cluster);
+    let (documents, held) = (cluster.read_all().unwrap().len(), hold(&mut cluster));
     drop_stock(&mut cluster);
-    assert_eq!(backed_up(&mut cluster, held).unwrap(), 3);
+    assert_eq!(backed_up(&mut cluster, held).unwrap(), documents);
 }
 
 #[test]
