@@ -292,11 +292,42 @@ def test_an_import_keeps_its_dumps_duplicates_but_doubles_no_key_of_an_applicati
     with relay(own, take_key) as uri:
         assert bays_after("prepared", uri, False).count(2) == 1
 
-    def take_key_after_the_count(name, command, frame):
+    def take_key_at_the_first_duplicate(name, command, frame):
         if command.get("allowTwins"):
             take_key(name, command, frame)
 
     # Without the flag, the dump's own document has taken that key by then.
     if flags:
-        with relay(own, take_key_after_the_count) as uri:
-            assert sorted(bays_after("prepared", uri, False)) == [1, 1, 2]
+        with relay(own, take_key_at_the_first_duplicate) as uri:
+            assert sorted(bays_after("prepared", uri, False)) == [1, 1, 1, 2]
+
+
+@pytest.mark.parametrize("flags", [[], ["--stop-on-error"]])
+@pytest.mark.parametrize("taking", ["update", "swap", "late"])
+def test_an_import_doubles_no_key_that_is_taken_without_a_new_document(own, client, tmp_path, flags, taking):
+    pallets, key = client.shop.pallets, [("warehouse", 1), ("bay", 1)]
+    pallets.create_index(key)
+    client.admin.command("shardCollection", pallets.full_name, key={"warehouse": 1})
+    # The padding puts the two documents of bay 1 in a second batch.
+    bays = [0, 1, 1]
+    pallets.insert_many({"_id": id, "warehouse": 1, "bay": bay, "pad": "x" * (9 << 20) * (id < 2)} for id, bay in enumerate(bays))
+    client.shop.command("collMod", "pallets", index={"keyPattern": dict(key), "prepareUnique": True})
+    waybill("export", "--uri", own.uri, "--db", "shop", "--out", tmp_path / "dump")
+    pallets.delete_many({})
+    live = {"_id": "live", "warehouse": 1, "bay": 1}
+
+    def take_key(name, command, _frame):
+        if name != "insert" or not pallets.find_one({"_id": 0}) or pallets.find_one({"_id": "live"}):
+            return
+        if taking == "update":
+            pallets.update_one({"_id": 0}, {"$set": {"bay": 1}})
+        elif taking == "swap":
+            pallets.delete_one({"_id": 0})
+            pallets.insert_one(live)
+        elif command.get("allowTwins"):
+            pallets.delete_one({"_id": 1})
+            pallets.insert_one(live)
+
+    with relay(own, take_key) as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path / "dump", *flags, succeeds=False)
+    assert ids(pallets.find({"bay": 1}, {"_id": 1})) == [0 if taking == "update" else "live"]

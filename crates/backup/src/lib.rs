@@ -12,6 +12,7 @@ mod json;
 mod key_zones;
 mod local_path;
 mod migrate;
+mod prepared_index;
 mod problems;
 mod progress;
 mod records;

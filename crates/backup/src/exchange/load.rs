@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Cap, Code, Collation, field};
+use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::{Cap, Collation, field};
 
-use crate::client::{Batch, Client, InsertMode, Refusal, code_of, insert_some};
+use super::twins::Twins;
+use crate::client::{Batch, Client, InsertMode, code_of};
 use crate::definition::{Definition, PREPARE_UNIQUE, ShardKeys};
 use crate::problems::Problems;
 use crate::progress::Progress;
@@ -32,8 +33,8 @@ pub(super) struct Load<'a> {
     /// As the cluster listed it at the start.
     target: Definition,
     is_new: bool,
-    /// The dump's collection was sharded, and this one was empty, with no rule for keys that the dumped one lacked.
-    may_have_twins: bool,
+    /// Present if the dump's collection was sharded, and this one was empty, with no rule for keys that the dumped one lacked.
+    twins: Option<Twins>,
     batch: Batch,
     positions: Vec<Position>,
     loaded: u64,
@@ -92,7 +93,9 @@ impl Loader<'_> {
         }
         let may_have_twins = self.has_dumped_keys
             && definition.shard_key.is_some()
-            && (is_new || !has_own_key_rules(&target, definition)? && target.count(client).is_ok_and(|it| it == 0));
+            && (is_new || !has_own_key_rules(&target, definition)? && target.count(client).is_ok_and(|it| it == 0))
+            && client.is_waybill()?;
+        let twins = may_have_twins.then(|| Twins::new(client, &target, self.mode)).transpose()?;
         Ok(Some(Load {
             loader: self,
             namespace,
@@ -100,7 +103,7 @@ impl Loader<'_> {
             definition: definition.clone(),
             target,
             is_new,
-            may_have_twins,
+            twins,
             batch: Batch::default(),
             positions: Vec::new(),
             loaded: 0,
@@ -143,7 +146,11 @@ impl Load<'_> {
     pub(super) fn flush(&mut self, client: &mut Client) -> Result<()> {
         let (batch, positions) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.positions));
         let Some(first) = positions.first() else { return Ok(()) };
-        let refusals = self.insert(client, &batch).with_context(|| format!("{}, from {first} on", self.origin))?;
+        let refusals = match &mut self.twins {
+            Some(twins) => twins.insert(client, &batch),
+            None => client.insert((&self.definition.database, &self.definition.name), &batch, self.loader.mode),
+        };
+        let refusals = refusals.with_context(|| format!("{}, from {first} on", self.origin))?;
         let stopped_at = refusals.first().filter(|_| self.loader.mode.ordered).map(|(place, _)| *place);
         let inserted = stopped_at.unwrap_or(positions.len().saturating_sub(refusals.len())) as u64;
         self.loader.progress.add(inserted, batch.bytes());
@@ -151,47 +158,6 @@ impl Load<'_> {
         refusals.into_iter().try_for_each(|(place, refusal)| {
             self.reject(*positions.get(place).context("a malformed reply")?, refusal.into())
         })
-    }
-
-    /// In the cluster that was dumped, two groups may have held one `_id` under different shard keys. Admitting those takes a
-    /// further right, so it is asked for only if need be.
-    fn insert(&self, client: &mut Client, batch: &Batch) -> Result<Vec<(usize, Refusal)>> {
-        let (names, mode) = ((self.definition.database.as_str(), self.definition.name.as_str()), self.loader.mode);
-        let mut refusals = client.insert(names, batch, mode)?;
-        // The index of a shard key is made first, and may be younger than some duplicates.
-        let is_prepared = prepared_indexes(&self.definition).next().is_some();
-        let may_be_twin =
-            |(_, it): &(usize, Refusal)| it.is_of_a_taken_id() || is_prepared && it.code == Code::DuplicateKey.0;
-        if !self.may_have_twins || !refusals.iter().any(may_be_twin) || !client.is_waybill()? {
-            return Ok(refusals);
-        }
-        let has_unchecked_keys = is_prepared || Collation::of_options(&self.target.options)?.is_some();
-        let end = batch.documents.len();
-        while refusals.iter().any(may_be_twin) {
-            let (refused, unsent) = match (mode.ordered, refusals[0].0) {
-                (true, first) => (vec![first], first + 1..end),
-                (false, _) => (refusals.iter().map(|(place, _)| *place).collect(), end..end),
-            };
-            // `allowTwins` alone checks neither a prepared key nor a collated `_id`, so their holders must be the dump's own documents.
-            let loaded = self.loaded + (end - refused.len() - unsent.len()) as u64;
-            if has_unchecked_keys && self.target.count(client)? > loaded {
-                break;
-            }
-            let as_stored = InsertMode { restores: true, ..mode };
-            refusals = match insert_some(&batch.documents, &refused, |some| client.insert(names, some, as_stored)) {
-                Err(error) if code_of(&error) == Some(Code::Unauthorized.0) => break,
-                again => again?,
-            };
-            if !refusals.is_empty() || unsent.is_empty() {
-                break;
-            }
-            // Nothing has refused these yet, so the count says nothing of their keys.
-            let nobody = RawArrayBuf::new();
-            refusals = insert_some(&batch.documents, &Vec::from_iter(unsent), |some| {
-                client.insert_beside(names, some, mode, &nobody)
-            })?;
-        }
-        Ok(refusals)
     }
 
     fn reject(&mut self, position: Position, problem: anyhow::Error) -> Result<()> {

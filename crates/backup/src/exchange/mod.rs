@@ -19,6 +19,7 @@ mod sources;
 mod table;
 mod text;
 mod time_series;
+mod twins;
 
 pub use export::ExportArgs;
 pub use import::ImportArgs;

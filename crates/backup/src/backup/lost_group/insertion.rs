@@ -33,8 +33,7 @@ pub(super) enum Obstacle {
 impl Insertion<'_> {
     /// Gives the documents that were not inserted, by their places.
     pub(super) fn run(&self, client: &mut Client, documents: &[RawDocumentBuf]) -> Result<BTreeMap<usize, Obstacle>> {
-        // A capped collection's document keeps its position only if it is inserted as it was stored. That insert names the holders that the look-up excused, and the group
-        //! refuses it if a key has passed to any other document since.
+        // A capped collection's document keeps its position only if it is inserted as it was stored.
         let (mut contested, ordinary): (Vec<_>, Vec<_>) =
             (0..documents.len()).partition(|&place| Cap::position(&documents[place]).is_some());
         let mut obstacles = BTreeMap::new();

@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{RawBson, RawDocument};
 use parking_lot::Mutex;
-use waybill_document::{Error, IndexSpec, field};
+use waybill_document::{Error, field};
 
 use super::loss::Loss;
 use super::namesakes::Place;
 use super::survey::Survey;
 use crate::backup::unique_keys::{KeyDigest, UniqueKeys};
 use crate::client::Client;
-use crate::definition::{Definition, PREPARE_UNIQUE};
+use crate::prepared_index::PreparedIndex;
 
 /// The number of the index on `_id`. The prepared ones follow it.
 const ID_INDEX: u8 = 0;
@@ -28,10 +28,8 @@ pub(super) type ReadBackup<'a> = &'a (dyn Fn(&(dyn Fn(&RawDocument) -> Result<()
 pub(super) type Sharers = BTreeMap<Vec<u8>, RawBson>;
 
 pub(super) struct Rivals<'a> {
-    loss: &'a Loss,
     survey: &'a Survey<'a>,
-    /// Each with its collation, as a command names that.
-    prepared: Vec<(IndexSpec, RawDocumentBuf)>,
+    prepared: Vec<PreparedIndex>,
     read_backup: ReadBackup<'a>,
     /// Each key that repeats in the backup, paired with each of its holders there. Most repairs never need them.
     old_duplicates: Mutex<Option<Arc<BTreeSet<KeyDigest>>>>,
@@ -40,22 +38,16 @@ pub(super) struct Rivals<'a> {
 impl<'a> Rivals<'a> {
     pub(super) fn new(
         client: &mut Client,
-        loss: &'a Loss,
+        loss: &Loss,
         survey: &'a Survey<'a>,
         read_backup: ReadBackup<'a>,
     ) -> Result<Self> {
-        let live = Definition::list(client, &loss.database, Some(&loss.name))?.pop().unwrap_or_default();
-        let mut prepared = Vec::new();
-        for index in live.secondary_indexes().filter(|index| field(index, PREPARE_UNIQUE).is_some()) {
-            let spec = IndexSpec::parse(&IndexSpec::to_make_again(index, &live.options))?;
-            let collation = index.get_document("collation").map_or(rawdoc! {"locale": "simple"}, ToOwned::to_owned);
-            prepared.push((spec, collation));
-        }
-        Ok(Self { loss, survey, prepared, read_backup, old_duplicates: Mutex::default() })
+        let prepared = PreparedIndex::list(client, &loss.database, &loss.name)?;
+        Ok(Self { survey, prepared, read_backup, old_duplicates: Mutex::default() })
     }
 
     pub(super) fn knows_index(&self, name: &str) -> bool {
-        self.prepared.iter().any(|(index, _)| index.name() == name)
+        self.prepared.iter().any(|index| index.name() == name)
     }
 
     /// Whether the backup has no twin of this `_id` in that place.
@@ -70,43 +62,15 @@ impl<'a> Rivals<'a> {
         document: &RawDocument,
         sharers: &mut Sharers,
     ) -> Result<Option<Error>> {
-        for (number, prepared @ (index, _)) in (ID_INDEX + 1..).zip(&self.prepared) {
-            for key in keys_in(index, document) {
-                let taken = index.duplicate_key_error(&self.loss.namespace(), document, Some(&key));
-                let Some((holder, id)) = self.find_holder(client, prepared, &key, &taken)? else { continue };
-                if !self.old_duplicates()?.contains(&holding(number, &key, &holder)) {
-                    return Ok(Some(taken));
+        for (number, index) in (ID_INDEX + 1..).zip(&self.prepared) {
+            for key in index.keys_of(document) {
+                // One holder is enough: while a document of the backup holds the key, the index lets no other take it.
+                let Some(holder) = index.find_holder(client, (document, &key), |_| true)? else { continue };
+                let place = self.survey.place_of(&holder)?;
+                if !self.old_duplicates()?.contains(&holding(number, &key, &place)) {
+                    return Ok(Some(index.taken_key_error(document, &key)));
                 }
-                sharers.insert(holder.id, id);
-            }
-        }
-        Ok(None)
-    }
-
-    /// One is enough: while a document of the backup holds the key, the index lets no other take it.
-    fn find_holder(
-        &self,
-        client: &mut Client,
-        (index, collation): &(IndexSpec, RawDocumentBuf),
-        key: &[u8],
-        taken: &Error,
-    ) -> Result<Option<(Place, RawBson)>> {
-        let details = RawDocument::from_bytes(taken.details.as_deref().context("a duplicate has no key")?)?;
-        let mut clauses = RawArrayBuf::from_iter(index.partial_filter());
-        for (path, value) in details.get_document("keyValue")?.iter().flatten() {
-            // That is the key of an empty array, and no filter may name it.
-            let value: RawBson = if value == RawBsonRef::Undefined { RawArrayBuf::new().into() } else { value.into() };
-            clauses.push(rawdoc! {(path): {"$eq": value}});
-        }
-        let find =
-            rawdoc! {"find": self.loss.name.as_str(), "filter": {"$and": clauses}, "collation": collation.clone()};
-        let mut cursor = client.open(&self.loss.database, &find)?;
-        while let Some(matches) = cursor.next(client, &rawdoc! {})? {
-            if let Some(holder) = matches.into_iter().find(|it| keys_in(index, it).iter().any(|own| own == key)) {
-                let found =
-                    (self.survey.place_of(holder)?, field(holder, "_id").context("a document has no _id")?.into());
-                cursor.close(client);
-                return Ok(Some(found));
+                sharers.insert(place.id, field(&holder, "_id").context("a document has no _id")?.into());
             }
         }
         Ok(None)
@@ -139,16 +103,11 @@ impl<'a> Rivals<'a> {
 
     fn keys_of(&self, document: &RawDocument) -> Result<Vec<(u8, Vec<u8>)>> {
         let mut keys = vec![(ID_INDEX, self.survey.name_of(document)?)];
-        for (number, (index, _)) in (ID_INDEX + 1..).zip(&self.prepared) {
-            keys.extend(keys_in(index, document).into_iter().map(|key| (number, key)));
+        for (number, index) in (ID_INDEX + 1..).zip(&self.prepared) {
+            keys.extend(index.keys_of(document).into_iter().map(|key| (number, key)));
         }
         Ok(keys)
     }
-}
-
-/// A document that does not suit the index has none, and its insert is refused for that.
-fn keys_in(index: &IndexSpec, document: &RawDocument) -> Vec<Vec<u8>> {
-    index.keys(document).map(|it| it.keys.iter().map(|key| key.to_vec()).collect()).unwrap_or_default()
 }
 
 fn holding(index: u8, key: &[u8], holder: &Place) -> KeyDigest {
