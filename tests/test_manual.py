@@ -41,12 +41,13 @@ def test_the_readmes_example(cluster, client, variables):
     client.drop_database("demo")
 
 
-def test_the_guide_to_transactions(cluster, client, variables):
-    examples = blocks("docs/transactions.md", cluster.ports)
-    assert len(examples) >= 4
+@pytest.mark.parametrize(("page", "count", "database"), [("transactions", 4, "guide"), ("changing-documents", 3, "shapes")])
+def test_a_guide(cluster, client, variables, page, count, database):
+    examples = blocks(f"docs/{page}.md", cluster.ports)
+    assert len(examples) >= count
     for _, code, output in examples:
         assert printed_by(code, variables) == output, code
-    client.drop_database("guide")
+    client.drop_database(database)
 
 
 def test_the_tutorial(tmp_path, variables):

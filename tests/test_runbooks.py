@@ -1,4 +1,4 @@
-"""The runbooks of docs/backups.md, with their commands taken from the page, and the restores of part of a backup."""
+"""The runbooks of docs/backups.md and docs/disasters.md, with their commands taken from the page, and the restores of part of a backup."""
 
 import contextlib
 import datetime
@@ -20,9 +20,10 @@ pytestmark = pytest.mark.waybill_only
 PASSWORD = "correct horse battery"
 
 
-def commands_under(heading):
-    section = (ROOT / "docs/backups.md").read_text().split(f"# {heading}\n")[1]
-    return [line for line in re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1].splitlines() if line.startswith("waybill ")]
+def commands_under(heading, page="backups"):
+    section = (ROOT / f"docs/{page}.md").read_text().split(f"# {heading}\n")[1]
+    lines = map(str.strip, re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1].splitlines())
+    return [line for line in lines if line.startswith("waybill ")]
 
 
 def follow(commands, cluster, directory):
@@ -86,7 +87,7 @@ def laid_out(client, name, key, owners):
 
 def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own, tmp_path):
     cluster, client = own
-    assert "backups.md#after-the-loss-of-a-group" in (ROOT / "docs/operating.md").read_text()
+    assert "disasters.md#a-group-is-lost" in (ROOT / "docs/operating.md").read_text()
     crates = laid_out(client, "crates", "_id", ["g0", "g1", "g0", "g1", "g0", "g1"])
     crates.insert_many({"_id": id, "day": "monday"} for id in range(60))
     follow(commands_under("Backups"), cluster, tmp_path)
@@ -100,7 +101,7 @@ def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own,
         move(client, crates, 40, 50, "g1")
         move(client, crates, 50, 60, "g0")
         crates.insert_one({"_id": 13, "day": "wednesday"})
-        said = follow(commands_under("After the loss of a group"), cluster, tmp_path)
+        said = follow(commands_under("A group is lost", "disasters"), cluster, tmp_path)
         assert "Restored 29 documents" in said and "1 others" in said and "PARTIAL" in said
         days = {id: "monday" for id in range(60) if id not in (1, 31, 41)} | {2: "tuesday", 13: "wednesday"}
         assert {crate["_id"]: crate["day"] for crate in crates.find()} == days
@@ -109,7 +110,7 @@ def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own,
                 status(client, spoiled)
 
         crates.delete_one({"_id": 14})
-        assert "Restored 0 documents" in follow(commands_under("After the loss of a group"), cluster, tmp_path)
+        assert "Restored 0 documents" in follow(commands_under("A group is lost", "disasters"), cluster, tmp_path)
         waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "friday")
         for backup, group, complaint in [("friday", "g1", "taken after"), ("monday", "g0", "no loss"), ("monday", "g7", "no record")]:
             assert complaint in waybill("restore", "--uri", cluster.uri, "--from", tmp_path / backup, "--lost-group", group, succeeds=False)
