@@ -4,10 +4,8 @@ The binary is `$WAYBILL`, or else the release build. It exits 1 on a wrong answe
 """
 
 import argparse
-import ctypes
 import json
 import os
-import resource
 import sys
 import tempfile
 from typing import Any
@@ -16,8 +14,6 @@ from benchmarks.slice import cores, network
 from benchmarks.slice.parts import BUSIEST_MOVES_PER_S, PARTS
 from benchmarks.slice.run import run_part
 
-# From <sched.h>.
-CLONE_NEWNET = 0x40000000
 PHASES = ("queued", "reruns", "pallet", "stock", "rest", "commit")
 
 
@@ -83,11 +79,7 @@ def headline(parts: dict[str, dict[str, Any]]) -> dict[str, Any]:
 
 def main() -> int:
     options = parse_options()
-    # In a network of its own, no other traffic is delayed, and no rule or device is left behind.
-    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
-        sys.exit("the slice makes a network namespace, so run it as root")
-    network.prepare_namespace()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    network.enter_namespace()
     tempfile.tempdir = options.data
     if len(os.sched_getaffinity(0)) < cores.CORES_NEEDED:
         print(f"With fewer than {cores.CORES_NEEDED} cores, processes share them, so trust only the counts.", file=sys.stderr)

@@ -1,9 +1,12 @@
 """Delays every packet between the cluster's processes, and counts those that carry data."""
 
 import contextlib
+import ctypes
 import json
 import os
+import resource
 import statistics
+import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -11,6 +14,8 @@ from benchmarks.round_trips import HOLD_S, delay_line, probing
 from drills.cluster import Cluster, between
 from drills.launcher import run
 
+# From <sched.h>.
+CLONE_NEWNET = 0x40000000
 # What waking up and crossing the device add to a packet's hold.
 CROSSING_S = 0.0005 - HOLD_S
 # The length of a packet that only acknowledges: the headers of IP and TCP, with timestamps.
@@ -39,8 +44,11 @@ class Network:
         return {"p50": percentiles[49], "p99": percentiles[98]}
 
 
-def prepare_namespace() -> None:
-    """Sets up the loopback device of a new network namespace, with a data centre's largest packet."""
+def enter_namespace() -> None:
+    """In a network of its own, no other traffic is delayed, and no rule or device is left behind. It has a data centre's largest packet."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        sys.exit("this makes a network namespace, so run it as root")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     run("ip", "link", "set", "lo", "mtu", 9001, "up")
     run("sysctl", "-w", "net.ipv4.ip_local_port_range=30000 65000", "net.core.somaxconn=16384")
 
