@@ -210,6 +210,35 @@ def test_nor_a_twin_that_came_after_the_collection_was_sharded(db, first_site):
         assert [event["fullDocument"] for event in take(stream, 2)] == [{"_id": 1, "site": "oslo", "paid": 2}, None]
 
 
+@pytest.mark.parametrize("key", [{"_id": "hashed"}, {"site": "hashed"}, {"at.site": 1, "site": 1}, None])
+def test_many_lookups_give_each_update_its_own_document_whatever_their_sizes(db, key):
+    collections = [shard(db[name], key) if key else db[name] for name in "ab"]
+    keys = [{"_id": id, "site": place % 7, "at": {"site": place % 3}} for place, id in enumerate([*range(300), "x", {"a": 1}, 2.5, None])]
+    for collection in collections:
+        collection.insert_many({**it, "in": collection.name, "scan": bytes(1 << 20 if it["_id"] in range(280, 288) else 9)} for it in keys)
+    with db.watch() as stream:
+        opening = stream.resume_token
+    for collection in collections * 2:
+        collection.update_many({}, {"$inc": {"n": 1}})
+    db.a.delete_many({"site": 3})
+    with db.watch(full_document="updateLookup", resume_after=opening) as stream:
+        events = take(stream, 4 * len(keys))
+    present = {(it["in"], str(it["_id"])): it for collection in collections for it in collection.find()}
+    assert all(it["fullDocument"] == present.get((it["ns"]["coll"], str(it["documentKey"]["_id"]))) for it in events)
+
+
+@pytest.mark.waybill_only
+def test_lookups_follow_a_range_that_moved_behind_their_routers_back(cluster, db):
+    with cluster.router(0) as mover, cluster.router(1) as reader:
+        crates = shard(mover[db.name].a, {"_id": 1})
+        crates.insert_many({"_id": key} for key in range(100))
+        with reader[db.name].watch(full_document="updateLookup") as stream:
+            for group in ("g0", "g1", "g0"):
+                mover.admin.command("moveRange", crates.full_name, min={"_id": 0}, max={"_id": 50}, toShard=group)
+                crates.update_many({}, {"$inc": {"n": 1}})
+                assert sorted((it["fullDocument"] for it in take(stream, 100)), key=lambda it: it["_id"]) == list(crates.find(sort={"_id": 1}))
+
+
 @pytest.mark.waybill_only
 def test_update_lookup_finds_a_document_whose_shard_key_is_undefined(db):
     shard(db.a, {"site": 1}).insert_one(RawBSONDocument(bson.encode({"_id": 1, "site": None}).replace(b"\x0asite", b"\x06site")))

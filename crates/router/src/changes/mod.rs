@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex};
 use self::eras::Eras;
 pub(crate) use self::event::Event;
 pub use self::event::{FullDocument, Presentation, Watched};
+pub(crate) use self::lookups::Joined;
 use self::lookups::Lookups;
 pub(crate) use self::merge::{Merge, history_lost};
 pub use self::settings::ChangeSettings;

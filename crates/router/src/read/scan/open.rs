@@ -37,6 +37,19 @@ impl Scan {
         Ok(scan)
     }
 
+    /// Reads the present, outside any transaction, and only in a group that the caller has picked by this route.
+    pub(in crate::read) async fn open_in_owner(
+        operation: &mut Operation,
+        route: Arc<Route>,
+        plan: ScanPlan,
+        owner: GroupId,
+    ) -> Result<Self, Fault> {
+        operation.renew_epoch();
+        let scan = Self::open_in(operation, route, plan, &[owner]).await?;
+        scan.check_epoch(operation).map_err(|_| Fault::Moved)?;
+        Ok(scan)
+    }
+
     /// Tries first where the value was last located.
     async fn look_up(
         operation: &mut Operation,

@@ -224,14 +224,18 @@ impl ChangeStream {
                     && event.updated().is_some()
                     && matches!(render(), Ok(Some(bare)) if self.output.drops_with_any_images(&bare))
             };
-            if !self.looked_up.has(&next.position) && is_dropped(next) {
-                self.source.events.pop_front();
-                return Ok(true);
+            if self.looked_up.bytes_of(&next.position).is_none() && next.updated().is_some() {
+                if is_dropped(next) {
+                    self.source.events.pop_front();
+                    return Ok(true);
+                }
+                match Box::pin(self.looked_up.fetch(operation, &self.source.events, is_dropped)).await {
+                    Err(cause) if is_transient(cause.code) => return Ok(false),
+                    fetched => fetched?,
+                }
             }
-            match Box::pin(self.looked_up.fetch(operation, &self.source.events, is_dropped)).await {
-                Err(cause) if is_transient(cause.code) => return Ok(false),
-                fetched => bytes += fetched?,
-            }
+            let found_bytes = self.looked_up.bytes_of(&next.position).unwrap_or(0);
+            (bytes, self.turn_bytes) = (bytes + found_bytes, self.turn_bytes + found_bytes);
         }
         match self.make_room(operation, batch_bytes, bytes).await {
             Room::Made => self.show_next().map(|()| true),
