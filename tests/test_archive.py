@@ -509,6 +509,8 @@ def test_the_role_backup_suffices_and_users_come_back(target, tmp_path):
                 archived(client, tmp_path)
         with MongoClient(cluster.uri, username="reader", password=PASSWORD) as reader, fails(13):
             reader.admin.aggregate([{"$changeStream": {"allChangesForCluster": True, "forBackup": True}}])
+        with MongoClient(cluster.uri, username="reader", password=PASSWORD) as reader, reader.watch() as stream, fails(13):
+            reader.admin.command("readChangeFeed", "g0", startAfter=stream.resume_token)
     restore(target[0].uri, tmp_path, "latest")
     assert {user["user"] for user in target[1].admin.command("usersInfo")["users"]} == {"admin", "archiver", "reader"}
 

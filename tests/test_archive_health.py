@@ -64,7 +64,7 @@ def latest_base(archive):
 def test_a_refusal_that_lasts_is_a_gap_and_not_the_end(source, target, tmp_path):
     (old, client), (new, restored) = source, target
     with old.router(0) as router, following(f"mongodb://127.0.0.1:{old.ports[0]}/", tmp_path) as archiver:
-        router.admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data={"failCommands": ["aggregate"], "errorCode": 8})
+        router.admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data={"failCommands": ["readChangeFeed"], "errorCode": 8})
         try:
             client.shop.things.insert_one({"_id": 1})
             eventually(lambda: latest_base(tmp_path), "there is another base")

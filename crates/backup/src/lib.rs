@@ -8,6 +8,7 @@ mod client;
 mod definition;
 mod directories;
 mod exchange;
+mod feed;
 mod json;
 mod key_zones;
 mod local_path;

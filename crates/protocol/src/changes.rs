@@ -52,6 +52,11 @@ impl Position {
         Self::start_of(Timestamp(time.0.saturating_add(1)))
     }
 
+    /// The group in which the change at this position committed.
+    pub fn group(&self) -> Option<GroupId> {
+        Some(GroupId(u32::from_be_bytes(*self.order.last_chunk()?)))
+    }
+
     pub fn is_of_transaction(&self) -> bool {
         self.order.first() == Some(&2)
     }

@@ -19,6 +19,11 @@ impl Share {
         self.place == 0
     }
 
+    /// From 0.
+    pub(super) fn place(self) -> usize {
+        self.place
+    }
+
     pub(super) fn machines(self) -> usize {
         self.machines
     }

@@ -198,9 +198,31 @@ impl Event {
         presentation: Presentation,
         looked_up: Option<&[u8]>,
     ) -> Result<Option<RawDocumentBuf>, Cause> {
+        let mut event = with_capacity(self.plain_bytes_max() + looked_up.map_or(0, <[u8]>::len));
+        event.append(cstr!("_id"), token.to_document());
+        self.render_into(event, presentation, looked_up)
+    }
+
+    /// As a stream with `forBackup` and `showExpandedEvents` shows it, but with no token. Events of one `clusterTime` sort by `order`,
+    /// whichever feeds they are in. No feed knows which is a transaction's last, so each of its events has `inTransaction`.
+    pub(crate) fn render_for_feed(&self) -> Result<RawDocumentBuf, Cause> {
+        let mut event = with_capacity(self.plain_bytes_max());
+        event.append(cstr!("order"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: &self.position.order });
+        if self.transaction.is_some() {
+            event.append(cstr!("inTransaction"), true);
+        }
+        let presentation = Presentation { is_expanded: true, is_for_backup: true, ..Presentation::default() };
+        Ok(self.render_into(event, presentation, None)?.expect("an expanded stream shows every event"))
+    }
+
+    fn render_into(
+        &self,
+        mut event: RawDocumentBuf,
+        presentation: Presentation,
+        looked_up: Option<&[u8]>,
+    ) -> Result<Option<RawDocumentBuf>, Cause> {
         let begin = |kind: &str, collection: Option<CollectionId>| {
-            let (mut event, time) = (RawDocumentBuf::new(), self.position.time);
-            event.append(cstr!("_id"), token.to_document());
+            let time = self.position.time;
             event.append(cstr!("operationType"), kind);
             event.append(cstr!("clusterTime"), bson::Timestamp { time: time.seconds(), increment: time.increment() });
             if let Some(id) = collection.filter(|_| presentation.is_expanded) {
@@ -234,6 +256,13 @@ impl Event {
             }
         }
     }
+}
+
+fn with_capacity(bytes: usize) -> RawDocumentBuf {
+    const EMPTY: [u8; 5] = [5, 0, 0, 0, 0];
+    let mut buffer = Vec::with_capacity(bytes);
+    buffer.extend(EMPTY);
+    RawDocumentBuf::from_bytes(buffer).expect("it is the empty document")
 }
 
 fn ends_a_name(change: &DefinitionChange) -> bool {

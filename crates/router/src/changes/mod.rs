@@ -5,6 +5,7 @@
 
 mod eras;
 mod event;
+mod feed;
 mod lookups;
 mod merge;
 mod recording;
@@ -19,6 +20,7 @@ use std::sync::{Arc, Mutex};
 use self::eras::Eras;
 pub(crate) use self::event::Event;
 pub use self::event::{FullDocument, Presentation, Watched};
+pub(crate) use self::feed::Feed;
 pub(crate) use self::lookups::Joined;
 use self::lookups::Lookups;
 pub(crate) use self::merge::{Merge, history_lost};

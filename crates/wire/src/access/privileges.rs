@@ -100,7 +100,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "digestSnapshot" | "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
         "listDeletions" | "releaseDeletions" | "unmarkErasedOutcomes" | "lastSharedRestore" => Need::Cluster(Restore),
-        "holdChanges" | "releaseChanges" => Need::Cluster(Backup),
+        "holdChanges" | "releaseChanges" | "listChangeFeeds" | "readChangeFeed" => Need::Cluster(Backup),
         "configureChangeStreams" => Need::Cluster(ManageCluster),
         "changeStreamStatus" => Need::Cluster(Monitor),
         "readSnapshot" => Need::FormerCollection,

@@ -1,7 +1,7 @@
 //! `$changeStream`, and the commands that say how much history is kept for it.
 
 use bson::RawDocument;
-use waybill_catalog::{ADMIN_DATABASE, LOCAL_DATABASE};
+use waybill_catalog::{ADMIN_DATABASE, Action, LOCAL_DATABASE};
 use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{
@@ -11,6 +11,7 @@ use waybill_router::{
 use super::CONFIG_DATABASE;
 use crate::arguments::Arguments;
 use crate::call::Call;
+use crate::writer::Writer;
 
 pub(crate) const STAGE: &str = "$changeStream";
 
@@ -146,4 +147,29 @@ pub(super) async fn release(call: &mut Call<'_>, operation: &mut Operation) -> R
     let consumer: &str = call.subject()?;
     call.finish_arguments()?;
     operation.configure_change_streams(|settings| _ = settings.consumers.remove(consumer)).await
+}
+
+/// `{listChangeFeeds: 1}`, with read concern snapshot, once an upgrade is finalised: the `feeds` that together have every change up
+/// to that time, and those that had `ended` by then. With `startAfter: TOKEN` it fails unless they all reach back to there.
+pub(super) async fn list_feeds(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let start = call.arguments.optional::<&RawDocument>("startAfter")?.map(ResumeToken::from_document).transpose()?;
+    call.finish_arguments()?;
+    if let Some(list) = Box::pin(operation.list_feeds(start)).await? {
+        call.reply.array("feeds", list.feeds.iter().map(String::as_str), Writer::string);
+        call.reply.array("ended", list.ended.iter().map(String::as_str), Writer::string);
+    }
+    Ok(())
+}
+
+/// `{readChangeFeed: "group", startAfter: TOKEN, through: TIME}`: the next `events` that committed in that group, for an archive, and
+/// a `resumeToken` to go on from. It never waits for more. `through` is optional.
+pub(super) async fn read_feed(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.require(|user| [Action::Read, Action::Watch].into_iter().all(|action| user.may_on_any_database(action)))?;
+    let (group, start) = (call.subject()?, ResumeToken::from_document(call.arguments.required("startAfter")?)?);
+    let through = call.arguments.optional("through")?;
+    call.finish_arguments()?;
+    let page = Box::pin(operation.read_feed(group, start, through)).await?;
+    call.reply.array("events", page.events.iter().map(|event| event.as_bytes()), Writer::document);
+    call.reply.document("resumeToken", page.next.to_document().as_bytes());
+    Ok(())
 }

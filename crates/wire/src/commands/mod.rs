@@ -160,6 +160,8 @@ commands! {
     "configureChangeStreams": Other, admin, operation(changes::configure);
     "changeStreamStatus": Other, admin, operation(changes::status);
     "holdChanges": Other, admin, operation(changes::hold);
+    "listChangeFeeds": Read, admin, operation(changes::list_feeds);
+    "readChangeFeed": Read, admin, operation(changes::read_feed);
     "releaseChanges": Other, admin, operation(changes::release);
 
     "changeSettings": Other, admin, direct(control::change_settings);

@@ -1,10 +1,9 @@
 //! Storing documents and their changes by the hashes of their `_id`s, so that each machine of a restore reads only its own.
 //!
-//! Invariant: the chunks that cover one *bucket* of hashes are listed in the order of their records.
+//! Invariant: the chunks that cover one *bucket* of hashes are given back in the order of their records.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 use std::thread::{self, Scope, ScopedJoinHandle};
 
 use anyhow::{Result, anyhow};
@@ -14,7 +13,6 @@ use super::Archive;
 use super::chunks::{CHUNK_BYTES, Chunk};
 use super::partitions::hash_of;
 use crate::backup::misfits::id_of;
-use crate::threads::share;
 
 const BUCKET_BITS: u32 = 5;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -34,9 +32,6 @@ pub(super) struct BucketWriter<'a, 'env> {
     uploads: VecDeque<ScopedJoinHandle<'a, Result<Chunk>>>,
     stored: Vec<Chunk>,
 }
-
-/// Lets the chunks that follow go on, however this one ends.
-struct Turn<'a>(&'a OnceLock<()>);
 
 /// Of a document, or of an event's `documentKey`.
 pub(super) fn hash_of_id(document: &RawDocument) -> Result<u64> {
@@ -101,38 +96,5 @@ impl BucketWriter<'_, '_> {
             self.stored.push(upload.join().map_err(|_| anyhow!("an upload's thread panicked"))??);
         }
         Ok(())
-    }
-}
-
-/// Reads many chunks at once, but visits each bucket's records in their order.
-pub(super) fn each_in_order(
-    archive: &Archive,
-    chunks: &[&Chunk],
-    jobs: u16,
-    visit: impl Fn(&RawDocument) -> Result<()> + Sync,
-) -> Result<()> {
-    let (ended, failure) = (vec![OnceLock::new(); chunks.len()], OnceLock::new());
-    let (mut latest, mut turns) = ([None; BUCKETS], Vec::new());
-    for (chunk, end) in chunks.iter().zip(&ended) {
-        let earlier = Vec::from_iter(latest[chunk.buckets.clone()].iter_mut().filter_map(|it| it.replace(end)));
-        turns.push((chunk, earlier, end));
-    }
-    // No job fails as far as `share` knows, or it could leave out one that another is waiting for.
-    let read = |(): &mut (), (chunk, earlier, end): &(&&Chunk, Vec<&OnceLock<()>>, &OnceLock<()>), _: &_| {
-        let _turn = Turn(end);
-        if failure.get().is_none() {
-            let fetched = chunk.fetch(archive);
-            earlier.iter().for_each(|end| _ = end.wait());
-            fetched.and_then(|records| records.each(&visit)).unwrap_or_else(|error| _ = failure.set(error));
-        }
-        Ok(())
-    };
-    share(&turns, jobs, |_| Ok(()), read)?;
-    failure.into_inner().map_or(Ok(()), Err)
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        _ = self.0.set(());
     }
 }

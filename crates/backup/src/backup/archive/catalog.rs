@@ -11,12 +11,13 @@ use bson::{RawDocument, RawDocumentBuf, Timestamp};
 use waybill_document::{Cap, IndexSpec, field};
 
 use super::chunks::each_in;
+use super::events::{collection_of, time_of};
 use super::layout::{Archive, Segment, show_second};
 use super::moment::RestorePoint;
-use super::stream::{collection_of, time_of};
 use crate::backup::snapshot::{Listed, Listing};
 use crate::client::documents;
 use crate::definition::{OUT_STAGING, without};
+use crate::feed::place_of;
 
 /// A capped collection and a time series make these for themselves.
 const UNLISTED_INDEXES: [&str; 2] = [Cap::INDEX, "$time"];
@@ -96,6 +97,8 @@ fn defining_events(archive: &Archive, segment: &Segment) -> Result<Vec<(Timestam
         }
         Ok(())
     })?;
+    // They may be from several feeds, since a group records the creation of a collection by its first write.
+    events.sort_by_cached_key(|(_, event)| place_of(event).map(|(time, order)| (time, order.to_vec())).ok());
     events.extend(first_writes.into_values());
     events.sort_by_key(|(time, _)| *time);
     Ok(events)

@@ -1,21 +1,25 @@
 //! Making an ordinary backup of one time, from a base and the changes since.
 //!
 //! Invariant: the same base and time give the same bytes. An interrupted restore knows what it has loaded by their sums.
+//!
+//! Chunks are read in any order, and each partition is sorted, since one document's events may be in several feeds' chunks.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
-use bson::{Document, RawDocument, Timestamp};
+use bson::spec::BinarySubtype;
+use bson::{Document, RawBinaryRef, RawDocument, Timestamp, cstr};
 use waybill_document::{field, show};
 
-use super::buckets::{each_in_order, hash_of_id, hashes_in};
+use super::buckets::{hash_of_id, hashes_in};
 use super::catalog::{self, collections_at, users_and_roles_at};
 use super::chunks::Chunk;
+use super::events::{collection_of, time_of};
 use super::layout::{Archive, Segment};
 use super::moment::{Moment, RestorePoint};
 use super::outcomes::write_outcomes;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
-use super::stream::{collection_of, time_of};
 use super::update::Version;
 use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
@@ -28,6 +32,7 @@ use crate::backup::shard_keys::{key_of_document, key_of_event};
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, check_open};
 use crate::definition::{Definition, STAGING};
+use crate::feed::place_of;
 use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
@@ -150,19 +155,39 @@ fn read_archive(
             add(document, Label { kind: DOCUMENT, number: *id }, document)
         })
     };
-    progress.show_during("Reading the archive", || {
-        share(&documents, jobs, |_| Ok(()), add_documents)?;
-        each_in_order(archive, &events, jobs, |event| {
+    let add_events = |_: &mut (), &(place, chunk): &(u32, &Chunk), _: &Failure| {
+        let mut rank = u64::from(place) << u32::BITS;
+        chunk.fetch(archive)?.each(|event| {
             progress.add_all(&[event]);
+            rank += 1;
             match (collection_of(event), event.get_document("documentKey")) {
                 (Some(id), Ok(key)) if wanted.contains_key(&id) && time_of(event)? <= time => {
-                    add(key, Label { kind: EVENT, number: id }, event)
+                    add(key, Label { kind: EVENT, number: id }, &with_order(event, rank))
                 }
                 _ => Ok(()),
             }
         })
+    };
+    progress.show_during("Reading the archive", || {
+        share(&documents, jobs, |_| Ok(()), add_documents)?;
+        share(&Vec::from_iter((0..).zip(events.iter().copied())), jobs, |_| Ok(()), add_events)
     })?;
     partitions.finish()
+}
+
+/// An event that came from a change stream has no `order`. Its `rank` among the chunks' records serves, since a stream is in order.
+fn with_order(event: &RawDocument, rank: u64) -> Cow<'_, RawDocument> {
+    if field(event, "order").is_some() {
+        return Cow::Borrowed(event);
+    }
+    let mut event = event.to_owned();
+    event.append(cstr!("order"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: &rank.to_be_bytes() });
+    Cow::Owned(event)
+}
+
+/// A base's documents come before all events.
+fn place_of_record(label: Label, record: &RawDocument) -> Result<(u64, &[u8])> {
+    if label.kind == DOCUMENT { Ok((0, &[])) } else { place_of(record) }
 }
 
 /// Gives each file that it writes, with its collection's id and its sum.
@@ -177,7 +202,7 @@ fn fold_partition(
     let mut files = Vec::new();
     partition.each_piece(&mut |piece| {
         let mut collections = BTreeMap::<u64, BTreeMap<Vec<u8>, Twins>>::new();
-        piece.each_record(|Label { kind, number }, record| {
+        piece.each_sorted(&place_of_record, &mut |Label { kind, number }, record| {
             let key = if kind == DOCUMENT { record } else { record.get_document("documentKey")? };
             let twins = collections.entry(number).or_default().entry(id_of(key)?).or_default();
             if kind == DOCUMENT {

@@ -15,11 +15,13 @@ use bson::{DateTime, Uuid, rawdoc};
 use waybill_client::Deployment;
 
 use super::base::{BaseCopy, Pace};
+use super::changes::{ChangeCopier, Changes, Impassable};
 use super::chunks::{ChunkWriter, Reused};
+use super::feeds::FeedCopier;
 use super::layout::{Archive, Segment, Spoiled, show_second};
 use super::listings::{Differences, Listed, Lister};
 use super::patrol::Patrol;
-use super::stream::{ChangeCopier, Impassable};
+use super::sharing::Helper;
 use crate::backup::share::Share;
 use crate::backup::snapshot::{HOW_TO_OPEN, Listing, check_open, cluster_id, holding, pick_time, read_balancer};
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, history_of_token};
@@ -43,7 +45,7 @@ pub(in crate::backup) struct FollowArgs {
     /// Encrypt the archive with the key in this file: 64 hexadecimal digits
     #[arg(long, value_name = "FILE", requires = "follow")]
     key_file: Option<PathBuf>,
-    /// Share each base among N machines, by groups. The first also archives the changes
+    /// Share the groups among N machines. The first leads, and copies whatever the others leave
     #[arg(long, value_name = "K/N", default_value = "1/1", requires = "follow")]
     part: Share,
 }
@@ -104,6 +106,9 @@ impl FollowArgs {
         let archive = Archive::open_or_create(place, self.key_file.as_deref(), &cluster_id(&mut client)?);
         let archive = Arc::new(archive.with_context(|| format!("cannot archive to {}", place.display()))?);
         if !self.part.is_first() {
+            let (copier, shared, place) =
+                (FeedCopier::new(deployment.clone(), pace.jobs), archive.clone(), self.part.place());
+            thread::spawn(move || Helper::new(&shared, copier, place).run());
             self.help_with_bases(&deployment, &archive, pace);
         }
         eprintln!("Archiving to {}, as the consumer {}", place.display(), archive.consumer());
@@ -111,7 +116,7 @@ impl FollowArgs {
         Archiver {
             args: self,
             pace,
-            changes: ChangeCopier::new(deployment.clone(), pace.jobs),
+            changes: ChangeCopier::new(&deployment, pace.jobs, self.part.machines()),
             lister: Lister::new(deployment.clone(), archive.clone()),
             deployment,
             client,
@@ -252,7 +257,7 @@ impl Archiver<'_> {
         let (began, (time, date)) = (Instant::now(), pick_time(client)?);
         if let Some(previous) = position.previous.as_ref().filter(|previous| time <= previous.time) {
             // It is a gap if the routers say so. They may not, of a history that began again under format 30.
-            self.changes.copy(client, archive, number, previous, time)?;
+            self.changes.copy(client, archive, number, Some(previous), time)?;
             bail!("cluster time has gone back, beneath the archive's last segment");
         }
         // If one clock is wrong, a restore refuses some seconds, and does not take one for another.
@@ -266,8 +271,8 @@ impl Archiver<'_> {
             }
             let catalog = position.catalog.store(entries, ChunkWriter::new(archive, number))?;
             let balancer = read_balancer(client)?;
-            let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it, time));
-            let events = events.transpose()?.unwrap_or_default();
+            let Changes { events, ended_feeds } =
+                self.changes.copy(client, archive, number, position.previous.as_ref(), time)?;
             if events.has_closing && !position.is_closed {
                 eprintln!("warning: a restore has just closed some names, so no whole restore can go to those moments");
             }
@@ -283,6 +288,7 @@ impl Archiver<'_> {
                 before_unix_ms: own.min(clusters) - picking.as_millis() as i64 - 1,
                 after_unix_ms: own.max(clusters),
                 events: events.chunks,
+                ended_feeds,
                 catalog,
                 possible,
                 certain,

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::chunks::Chunk;
 use super::cipher::Cipher;
+use super::events::Copied;
+use super::sharing::{Plan, Slot};
 use super::store::Store;
 use crate::backup::manifest::Balancer;
 
@@ -22,6 +24,9 @@ const BASES: &str = "bases";
 const BEGUN: &str = "begun";
 const PARTS: &str = "parts";
 const DATA: &str = "data";
+const PLANS: &str = "plans";
+const CLAIMS: &str = "claims";
+const SHARES: &str = "shares";
 const CLOSED: &str = "closed";
 
 pub(in crate::backup) struct Archive {
@@ -56,6 +61,10 @@ pub(super) struct Segment {
     pub(super) after_unix_ms: i64,
     /// All that are later than the previous segment's time, through `time`.
     pub(super) events: Vec<Chunk>,
+    /// The feeds that have nothing later than `time`. Without it the events came from a change stream, and each bucket's are in order.
+    /// An earlier release counts on that, and refuses a segment that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) ended_feeds: Option<Vec<String>>,
     /// What `listSnapshot` gave.
     pub(super) catalog: Vec<Chunk>,
     /// How the listing of possible outcomes differs from the previous one. With `ledgers`, only those that the catalog keeps as documents.
@@ -245,10 +254,11 @@ impl Archive {
 
     /// Nothing if it is missing or damaged.
     pub(super) fn find_segment(&self, number: u64) -> Result<Option<Segment>> {
-        match self.segment(number) {
-            Err(error) if error.is::<Spoiled>() => Ok(None),
-            segment => segment.map(Some),
-        }
+        unless_spoiled(self.segment(number))
+    }
+
+    pub(super) fn has_segment(&self, number: u64) -> Result<bool> {
+        self.store.has(&name_in(SEGMENTS, number))
     }
 
     pub(super) fn base(&self, number: u64) -> Result<Base> {
@@ -263,6 +273,28 @@ impl Archive {
     /// A restore had closed some name at this segment's time, or since the previous one's.
     pub(super) fn mark_closed(&self, number: u64) -> Result<()> {
         self.create(&name_in(CLOSED, number), &[]).map(drop)
+    }
+
+    /// False if another has the slot.
+    pub(super) fn add_plan(&self, slot: Slot, plan: &Plan) -> Result<bool> {
+        self.create(&plan_name(slot), &serde_json::to_vec(plan)?)
+    }
+
+    pub(super) fn find_plan(&self, slot: Slot) -> Result<Option<Plan>> {
+        unless_spoiled(self.read_json(&plan_name(slot)))
+    }
+
+    /// False if another machine came first.
+    pub(super) fn claim_share(&self, plan: &Plan, place: usize) -> Result<bool> {
+        self.create(&share_name(CLAIMS, plan, place), &Uuid::new().bytes())
+    }
+
+    pub(super) fn add_share(&self, plan: &Plan, place: usize, copied: &Copied) -> Result<()> {
+        self.create(&share_name(SHARES, plan, place), &serde_json::to_vec(copied)?).map(drop)
+    }
+
+    pub(super) fn find_share(&self, plan: &Plan, place: usize) -> Result<Option<Copied>> {
+        unless_spoiled(self.read_json(&share_name(SHARES, plan, place)))
     }
 
     pub(super) fn begin_base(&self, number: u64) -> Result<()> {
@@ -378,7 +410,7 @@ impl Archive {
                 None => {}
             }
         }
-        [BASES, BEGUN, PARTS, CLOSED, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
+        [BASES, BEGUN, PARTS, PLANS, CLAIMS, SHARES, CLOSED, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
             let (mut names, first_kept) =
                 (self.store.list(folder)?, if folder == DATA { first_chunk_kept } else { first_kept });
             names.retain(|name| number_of(name).is_some_and(|number| number < first_kept));
@@ -397,6 +429,21 @@ fn name_in(folder: &str, number: u64) -> String {
 
 fn part_name(number: u64, group: &str) -> String {
     format!("{}-{group}", name_in(PARTS, number))
+}
+
+fn plan_name(Slot { number, attempt }: Slot) -> String {
+    format!("{}-{attempt}", name_in(PLANS, number))
+}
+
+fn share_name(folder: &str, plan: &Plan, place: usize) -> String {
+    format!("{}-{}-{}", name_in(folder, plan.span.number), plan.id, place + 1)
+}
+
+fn unless_spoiled<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.is::<Spoiled>() => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 fn number_of(name: &str) -> Option<u64> {

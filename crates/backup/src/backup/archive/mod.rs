@@ -6,6 +6,9 @@
 //! bases/N        every document at the time of segment N
 //! begun/N        such a base is being taken
 //! parts/N-GROUP  one group's share of it
+//! plans/N-TRY    how several machines share that segment's changes
+//! claims/N-ID-K  some machine is copying share K of the plan ID
+//! shares/N-ID-K  the chunks of that share
 //! closed/N       a restore had closed some names, at the time of segment N or since N - 1
 //! data/N-UUID    the documents and events that those list, in chunks
 //! ```
@@ -20,8 +23,11 @@ mod base;
 mod blocks;
 mod buckets;
 mod catalog;
+mod changes;
 mod chunks;
 mod cipher;
+mod events;
+mod feeds;
 mod fold;
 mod follow;
 mod layout;
@@ -31,6 +37,7 @@ mod moment;
 mod outcomes;
 mod partitions;
 mod patrol;
+mod sharing;
 mod store;
 mod stream;
 mod update;

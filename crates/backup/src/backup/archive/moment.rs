@@ -6,8 +6,8 @@ use anyhow::{Result, bail, ensure};
 use bson::{DateTime, Timestamp};
 
 use super::chunks::each_in;
+use super::events::time_of;
 use super::layout::{Archive, Segment};
-use super::stream::time_of;
 use crate::threads::share;
 
 const SEGMENTS_READ_AHEAD: usize = 256;

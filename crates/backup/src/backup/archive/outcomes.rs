@@ -18,10 +18,10 @@ use waybill_protocol::SessionId;
 
 use super::blocks::MergedBlocks;
 use super::chunks::{Chunk, ChunkWriter, each_in, sha256};
+use super::events::{shows_a_transaction, time_of};
 use super::layout::Archive;
 use super::moment::RestorePoint;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions, hash_of};
-use super::stream::time_of;
 use crate::backup::file_writer::FileWriter;
 use crate::backup::snapshot::list_outcomes;
 use crate::client::{Client, documents};
@@ -37,7 +37,7 @@ const LISTED_LATER: u8 = 1;
 /// These are of events, and have the number of the ID.
 const RESTORED: u8 = 2;
 const WRITTEN_LATER: u8 = 3;
-/// A transaction's last. Unlike a retryable write, it has no part that could be earlier.
+/// A transaction's. Unlike a retryable write, it has no part that could be earlier.
 const COMMITTED_LATER: u8 = 4;
 /// These are blocks of the ledgers, and not documents of a listing.
 const CERTAIN_BLOCK: u8 = 5;
@@ -110,10 +110,10 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
 
 fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp) -> Result<()> {
     let Ok(lsid) = event.get_document("lsid") else { return Ok(()) };
-    let kind = match event.get_bool("lastInTransaction") {
+    let kind = match shows_a_transaction(event) {
         _ if time_of(event)? <= restored_time => RESTORED,
-        Ok(true) => COMMITTED_LATER,
-        _ => WRITTEN_LATER,
+        true => COMMITTED_LATER,
+        false => WRITTEN_LATER,
     };
     let prefix = session_prefix(session_in(lsid, "id")?);
     records.add(hash_of(prefix.as_bytes()), Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() }, lsid)

@@ -93,6 +93,36 @@ impl Partition {
         pieces.finish()?.into_iter().try_for_each(|piece| piece.each_piece(visit))
     }
 
+    /// As `each_record`, in the order of their keys. If it is too large, it is first divided by the keys' numbers, as often as need be.
+    pub(super) fn each_sorted(
+        &self,
+        key_of: &impl Fn(Label, &RawDocument) -> Result<(u64, &[u8])>,
+        visit: &mut impl FnMut(Label, &RawDocument) -> Result<()>,
+    ) -> Result<()> {
+        let (mut least, mut greatest) = (u64::MAX, 0);
+        if self.bytes > self.bytes_max {
+            self.each_record(|label, document| {
+                let (number, _) = key_of(label, document)?;
+                (least, greatest) = (least.min(number), greatest.max(number));
+                Ok(())
+            })?;
+        }
+        if least < greatest {
+            let runs = Partitions::new(self.bytes, self.bytes_max)?;
+            let step = (greatest - least) / runs.parts.len() as u64 + 1;
+            self.each_record(|label, document| runs.add((key_of(label, document)?.0 - least) / step, label, document))?;
+            return runs.finish()?.into_iter().try_for_each(|run| run.each_sorted(key_of, visit));
+        }
+        let mut records = Vec::new();
+        self.each_record(|label, document| {
+            let (number, rest) = key_of(label, document)?;
+            records.push(((number, rest.to_vec()), label, document.to_owned()));
+            Ok(())
+        })?;
+        records.sort_by(|(one, ..), (other, ..)| one.cmp(other));
+        records.into_iter().try_for_each(|(_, label, document)| visit(label, &document))
+    }
+
     pub(super) fn each_record(&self, mut visit: impl FnMut(Label, &RawDocument) -> Result<()>) -> Result<()> {
         self.each_hashed(|_, label, document| visit(label, document))
     }
@@ -148,5 +178,26 @@ mod tests {
         };
         partitions.finish().unwrap().iter().for_each(|partition| partition.each_piece(&mut check).unwrap());
         assert!(added.is_empty());
+    }
+
+    #[test]
+    fn one_keys_records_are_sorted_though_they_do_not_fit_in_memory() {
+        // Many share a number, and one is far from the rest, as a base's document is from its events.
+        let keys = (1..3000_u64).map(|place| ((1 << 60) + place * 7919 % 500, place * 31 % 3001)).chain([(0, 0)]);
+        let (mut keys, partitions) = (Vec::from_iter(keys), Partitions::new(0, 2000).unwrap());
+        for &(number, rest) in &keys {
+            partitions.add(0, Label { kind: 0, number }, &rawdoc! {"rest": format!("{rest:04}")}).unwrap();
+        }
+        fn key_of(label: Label, document: &RawDocument) -> Result<(u64, &[u8])> {
+            Ok((label.number, document.get_str("rest")?.as_bytes()))
+        }
+        let mut found = Vec::new();
+        let mut note = |label: Label, document: &RawDocument| {
+            found.push((label.number, document.get_str("rest")?.parse()?));
+            Ok(())
+        };
+        partitions.finish().unwrap()[0].each_sorted(&key_of, &mut note).unwrap();
+        keys.sort_unstable();
+        assert_eq!(found, keys);
     }
 }

@@ -1,22 +1,19 @@
-//! Every change in the cluster between two times, in order and each once, whichever routers fail.
+//! Every change between two times from one change stream, in order. It serves only until the upgrade to format 32 is finalised,
+//! since earlier routers have no feeds and earlier restores cannot sort events, and it goes with `VersionGate::CHANGE_FEEDS`.
 //!
 //! One cursor is served by one thread of one router. So when there is much, the time is cut into slices, and each gets its own.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bson::{RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_client::Deployment;
-use waybill_document::{Code, field};
-use waybill_protocol::RESTORING_OPTION;
 
 use super::Archive;
-use super::buckets::{hash_of_id, store_by_bucket};
-use super::chunks::Chunk;
-use super::layout::Segment;
-use crate::client::{ADMIN, Client, Cursor, code_of, may_pass, may_restart, time_of_token, token_before};
+use super::events::{Copied, time_of};
+use super::feeds::Span;
+use crate::client::{ADMIN, Client, Cursor, may_restart, time_of_token, token_before};
 use crate::definition::count_in;
 use crate::threads::share;
 
@@ -25,29 +22,13 @@ const REOPEN_PAUSE: Duration = Duration::from_millis(100);
 /// Up to this many are read in vain past the end of each slice.
 const EVENTS_MAX: i32 = 2000;
 const SLICE_BYTES_MIN: u64 = 16 << 20;
-/// A refusal that should not pass is given this long to do so all the same, since a gap costs a base.
-const REFUSAL_PATIENCE: Duration = Duration::from_secs(15);
 
-pub(super) struct ChangeCopier {
+pub(super) struct StreamCopier {
     deployment: Deployment,
     jobs: u16,
     /// As much as the last copy took.
     bytes_expected: u64,
-    /// When the cluster first refused, if it has refused every copy since.
-    refused_since: Option<Instant>,
 }
-
-#[derive(Default)]
-pub(super) struct Copied {
-    pub(super) chunks: Vec<Chunk>,
-    /// A restore closed some name.
-    pub(super) has_closing: bool,
-}
-
-/// The cluster goes on refusing some change, so only a new base can get past it.
-#[derive(Debug, thiserror::Error)]
-#[error("the changes cannot be had")]
-pub(super) struct Impassable;
 
 struct Slice<'a> {
     client: &'a mut Client,
@@ -61,21 +42,13 @@ struct Slice<'a> {
     unfinished: RawDocumentBuf,
 }
 
-impl ChangeCopier {
+impl StreamCopier {
     pub(super) fn new(deployment: Deployment, jobs: u16) -> Self {
-        Self { deployment, jobs, bytes_expected: u64::MAX, refused_since: None }
+        Self { deployment, jobs, bytes_expected: u64::MAX }
     }
 
-    /// Stores the events that are later than the `previous` segment, through `end`, for the segment of this number.
-    pub(super) fn copy(
-        &mut self,
-        client: &mut Client,
-        archive: &Archive,
-        number: u64,
-        previous: &Segment,
-        end: Timestamp,
-    ) -> Result<Copied> {
-        let (start, history) = (previous.time, &previous.history.clone().unwrap_or_else(|| archive.first_history()));
+    pub(super) fn copy(&mut self, client: &mut Client, archive: &Archive, span: &Span) -> Result<Copied> {
+        let &Span { number, ref history, after: start, through: end } = span;
         let count = (self.bytes_expected / SLICE_BYTES_MIN).min(self.jobs.into()).max(1) as usize;
         let [first, last] = [start, end].map(|time| Duration::new(time.time.into(), time.increment.min(999_999_999)));
         let boundary = |place: usize| {
@@ -83,35 +56,18 @@ impl ChangeCopier {
             let time = Timestamp { time: time.as_secs() as u32, increment: time.subsec_nanos() };
             if place == count { end } else { time.max(start) }
         };
-        let has_closing = AtomicBool::new(false);
         let copy_slice = |client: &mut Client, place: usize| {
             let (start, end, unfinished) = (boundary(place), boundary(place + 1), RawDocumentBuf::new());
-            store_by_bucket(archive, number, |writer| {
-                Slice { client, cursor: None, history, start, end, token: None, unfinished }.read(|event| {
-                    match event.get_document("documentKey") {
-                        Ok(key) => writer.add(hash_of_id(key)?, event),
-                        Err(_) => {
-                            has_closing.fetch_or(closes_a_name(event), Relaxed);
-                            writer.add(0, event)
-                        }
-                    }
-                })
-            })
+            let slice = Slice { client, cursor: None, history, start, end, token: None, unfinished };
+            Copied::store(archive, number, |add| slice.read(add))
         };
         let (places, connect) = (Vec::from_iter(0..count), |number| Client::new(&self.deployment, number));
-        let chunks = match count {
-            1 => copy_slice(client, 0),
-            _ => {
-                share(&places, self.jobs, connect, |client, &place, _| copy_slice(client, place)).map(|it| it.concat())
-            }
+        let copied = match count {
+            1 => copy_slice(client, 0)?,
+            _ => Copied::join(share(&places, self.jobs, connect, |client, &place, _| copy_slice(client, place))?),
         };
-        let code = chunks.as_ref().err().and_then(code_of);
-        let is_refused = !may_pass(code) && code != Some(Code::OutOfDiskSpace.0);
-        self.refused_since = is_refused.then(|| self.refused_since.unwrap_or_else(Instant::now));
-        let has_lasted = self.refused_since.take_if(|since| since.elapsed() >= REFUSAL_PATIENCE).is_some();
-        let chunks = if has_lasted { chunks.context(Impassable) } else { chunks }?;
-        self.bytes_expected = chunks.iter().map(|chunk| chunk.bytes).sum();
-        Ok(Copied { chunks, has_closing: has_closing.into_inner() })
+        self.bytes_expected = copied.chunks.iter().map(|chunk| chunk.bytes).sum();
+        Ok(copied)
     }
 }
 
@@ -176,17 +132,4 @@ impl Drop for Slice<'_> {
     fn drop(&mut self) {
         self.cursor.take().into_iter().for_each(|cursor| cursor.close(self.client));
     }
-}
-
-fn closes_a_name(event: &RawDocument) -> bool {
-    event.get_document("operationDescription").is_ok_and(|it| field(it, RESTORING_OPTION).is_some())
-}
-
-pub(super) fn time_of(event: &RawDocument) -> Result<Timestamp> {
-    Ok(event.get_timestamp("clusterTime")?)
-}
-
-/// Its id, which no rename changes and no other collection ever has. Absent for a view or a database.
-pub(super) fn collection_of(event: &RawDocument) -> Option<u64> {
-    Some(u64::from_be_bytes(*event.get_binary("collectionUUID").ok()?.bytes.last_chunk()?))
 }

@@ -90,7 +90,7 @@ impl Operation {
         })
     }
 
-    async fn first_token(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
+    pub(crate) async fn first_token(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
         let history = self.worker.record_everywhere().await?;
         let cluster = self.worker.history_name().await?;
         let token = match start {
