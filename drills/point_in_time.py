@@ -2,18 +2,23 @@
 
 The job's own audit then checks that the restored database has each write that was ever acknowledged. A time from amid the load
 is also restored, under other names, and must equal what a snapshot read gave then.
+
+With --machines, other archivers share the groups, and one is killed or paused beside each fault. With --reshape, a group is added and another removed.
 """
 
 import argparse
 import contextlib
 import datetime
 import hashlib
+import itertools
 import json
 import re
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bson import Timestamp
@@ -56,16 +61,43 @@ def digests(database: Database, session: ClientSession | None = None) -> dict[st
 
 
 class Drill:
-    def __init__(self, cluster: Cluster, client: MongoClient):
+    def __init__(self, cluster: Cluster, client: MongoClient, machines: int):
         self.cluster, self.client, self.archive = cluster, client, cluster.scratch / "archive"
+        self.machines, self.follow = machines, ["backup", "--uri", cluster.uri, "--follow", "--out", self.archive]
 
     @contextlib.contextmanager
     def archiving(self) -> Iterator[None]:
         log = self.cluster.scratch / "archiver.log"
-        with started(log, "backup", "--uri", self.cluster.uri, "--follow", "--out", self.archive) as archiver:
+        with started(log, *self.follow, f"--part=1/{self.machines}") as archiver, self.helping():
             until_said(archiver, log, "Following")
             yield
             require(archiver.poll() is None and "GAP" not in log.read_text(), f"the archiver said: {log.read_text()[-1000:]}")
+
+    @contextlib.contextmanager
+    def helping(self) -> Iterator[None]:
+        """The other machines. Each pauses, is joined by a twin, and dies, over and over."""
+        done = threading.Event()
+
+        def help_as(part: int) -> None:
+            command = [*self.follow, f"--part={part}/{self.machines}"]
+            for life in itertools.count():
+                with started(self.cluster.scratch / f"part-{part}-{life}.log", *command) as helper:
+                    done.wait(5 + part)
+                    helper.send_signal(signal.SIGSTOP)
+                    with started(self.cluster.scratch / f"twin-{part}-{life}.log", *command):
+                        done.wait(6)
+                        helper.send_signal(signal.SIGCONT)
+                        if done.wait(6):
+                            return
+
+        with ThreadPoolExecutor() as pool:
+            helpers = [pool.submit(help_as, part) for part in range(2, self.machines + 1)]
+            try:
+                yield
+            finally:
+                done.set()
+            for helper in helpers:
+                helper.result()
 
     def reached(self) -> float:
         """The last second that can be restored."""
@@ -110,6 +142,14 @@ class Drill:
         self.client.admin.command("moveRange", chunk["ns"], min=chunk["min"], max=chunk["max"], toShard="g1")
         say("moved a range of the invoices")
 
+    def replace_a_group(self) -> float:
+        self.cluster.run("add-group")
+        lags = [0.0]
+        while self.client.admin.command("removeShard", "g2")["state"] != "completed":
+            lags.append(self.worst_lag_during(1))
+        say("added g3, and removed g2")
+        return max(*lags, self.worst_lag_during(6))
+
     def read_snapshot(self) -> tuple[Timestamp, dict[str, int]]:
         with self.client.start_session(snapshot=True) as session:
             found = digests(self.client[DATABASE], session)
@@ -125,7 +165,7 @@ class Drill:
         wait_for(lambda: self.reached() > deleted, "the archive to pass the deletion", PATIENCE_S)
         return datetime.datetime.fromtimestamp(second, datetime.UTC).isoformat()
 
-    def run(self, rate: int, docs: int) -> dict:
+    def run(self, rate: int, docs: int, reshapes: bool) -> dict:
         log = self.cluster.scratch / "job.log"
         load = ["--uri", self.cluster.uri, "--rate", rate, "--docs", docs, "--seconds", 3000, "--database", DATABASE]
         with started(log, "bench", *load, "--keep", "--json", "--pause-before-audit") as job:
@@ -138,6 +178,8 @@ class Drill:
             amid, expected = self.read_snapshot()
             with self.archiving():
                 report["lag_under_kills_s"] = max(lag, self.kill_in_turn("g1", "router-1"))
+                if reshapes:
+                    report["lag_while_reshaping_s"] = self.replace_a_group()
                 job.send_signal(signal.SIGINT)
                 until_said(job, log, "Paused")
                 report["lag_under_hangs_s"] = self.hang_each_router()
@@ -150,7 +192,8 @@ class Drill:
         require(digests(self.client.amid) == expected, "a time amid the load came back otherwise than it was read")
         require(all(lag <= LOSS_MAX_S for name, lag in report.items() if "lag" in name), f"the archive fell behind: {report}")
         size = sum(file.stat().st_size for file in self.archive.rglob("*"))
-        return {"ok": True, **report, "archive_mib": size >> 20, "job": json.loads(output)}
+        shares = len(list(self.archive.glob("shares/*")))
+        return {"ok": True, **report, "archive_mib": size >> 20, "shares_copied_by_others": shares, "job": json.loads(output)}
 
 
 def main() -> None:
@@ -158,9 +201,11 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=28100, help="of the first router")
     parser.add_argument("--rate", type=int, default=2000)
     parser.add_argument("--docs", type=int, default=50_000)
+    parser.add_argument("--machines", type=int, default=1, help="that share the archiving")
+    parser.add_argument("--reshape", action="store_true")
     args = parser.parse_args()
     with Cluster(args.port) as cluster, MongoClient[dict](cluster.uri) as client:
-        print(json.dumps(Drill(cluster, client).run(args.rate, args.docs)))
+        print(json.dumps(Drill(cluster, client, args.machines).run(args.rate, args.docs, args.reshape)))
 
 
 if __name__ == "__main__":
