@@ -139,3 +139,22 @@ def test_a_feed_refuses_what_it_cannot_go_on_from(source):
         with fails(code):
             client.admin.command("readChangeFeed", group, startAfter=token)
     client.admin.command("releaseChanges", "test")
+
+
+def test_an_archive_goes_on_from_a_stream_to_feeds_as_after_an_upgrade(source, target, tmp_path):
+    (old, client), (new, restored), asked = source, target, set()
+    crates, states = laid_out(client, "crates", "site", ["g0", "g1"]), []
+    crates.insert_one({"_id": "rover", "site": 5})
+    with following(old.uri, tmp_path):
+        pass
+    with relay(old, lambda name, *_: asked.add(name), lambda reply: reply.replace(b"\x04feeds\0", b"\x04other\0")) as unfinalised:
+        for uri in (unfinalised, old.uri, unfinalised):
+            for before, after in [(5, 15), (15, 5)]:
+                with client.start_session() as session, session.start_transaction():
+                    crates.update_one({"_id": "rover", "site": before}, {"$set": {"site": after}, "$inc": {"trips": 1}}, session=session)
+            with following(uri, tmp_path):
+                states.append((archived(client, tmp_path), everything(client)))
+    assert "getMore" in asked and "readChangeFeed" not in asked and len(stretches(tmp_path)) == 1
+    for moment, state in states:
+        restore(new.uri, tmp_path, moment, "--drop")
+        assert everything(restored) == state
