@@ -5,7 +5,7 @@ the same stream gives way after each event.
 
 Promises broken: P99 (a slow stream holds up nothing) and P132.
 
-Cause: `LookedUp::fetch`, in crates/router/src/read/watch/lookup.rs, runs `is_dropped` on up to 256 later events as it draws
+Cause: `LookedUp::fetch`, in crates/router/src/read/watch/lookup/mod.rs, runs `is_dropped` on up to 256 later events as it draws
 from one iterator. Each test has a whole budget of work, and nothing pauses between them."""
 import os
 import threading

@@ -5,7 +5,7 @@ The stream then fails with error 2, and does so again from its last token, so it
 
 Promise broken: P94 and P96 (docs/change-streams.md), that a stream gives each committed change, and that `updateLookup` adds the document or `null`.
 
-Cause: `look_up` in crates/router/src/read/watch/lookup.rs makes `{$eq: value}` of each field of `documentKey`, and no filter may compare with `undefined`."""
+Cause: `look_up` in crates/router/src/read/watch/lookup/single.rs makes `{$eq: value}` of each field of `documentKey`, and no filter may compare with `undefined`."""
 import os
 
 import bson

@@ -5,7 +5,7 @@ before its rename, as if it had been interrupted. With CONTROL=1 the stream is r
 
 Promises broken: P100 and docs/change-streams.md, where `updateLookup` "adds the document as it is at some moment after the update, or `null`".
 
-Cause: `find` in crates/router/src/read/watch/lookup.rs takes a missing collection or a view for no document, but passes on a closed name's error. 0.3.0 closed names only in a restore of several."""
+Cause: `find` in crates/router/src/read/watch/lookup/single.rs takes a missing collection or a view for no document, but passes on a closed name's error. 0.3.0 closed names only in a restore of several."""
 import subprocess
 
 from _backups import back_up

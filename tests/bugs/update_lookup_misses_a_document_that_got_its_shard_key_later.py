@@ -5,7 +5,7 @@ a little behind gets the first update with no document, so one that filters by `
 
 Promise broken: P100 (docs/change-streams.md): the lookup "adds the document as it is at some moment after the update". Release 0.3.0 gave it.
 
-Cause: `look_up`, in crates/router/src/read/watch/lookup.rs, completes the event's key from the document as it was at the event. Until the
+Cause: `look_up`, in crates/router/src/read/watch/lookup/single.rs, completes the event's key from the document as it was at the event. Until the
 collection was sharded, that field could change by a plain update, and the completed key then matches nothing, though the `_id` has one match."""
 import os
 

@@ -8,7 +8,7 @@ Found by the independent check of streams, 2027-01-09.
 
 **Cause.** The lookup took the first match of the event's key, which from before the sharding is only `_id`.
 
-**Fix.** If the key lacks a field of the present shard key, the document is read as it was just before the sharding to complete it (`router/read/watch/lookup.rs`). Once that time can no longer be read, `_id` is all that is known:
+**Fix.** If the key lacks a field of the present shard key, the document is read as it was just before the sharding to complete it (`router/read/watch/lookup/single.rs`). Once that time can no longer be read, `_id` is all that is known:
 the lookup gives the one document that has it, as it would after a delete and an insert, and `null` if there are several.
 
 **Cost.** Two more reads for each such event.
