@@ -57,15 +57,20 @@ type breakdown struct {
 	// The mean phases, in ms, of the moves from the 45th to the 55th percentile, and from the 98.5th to the 99.5th.
 	Median map[string]float64 `json:"median_phases_ms"`
 	Tail   map[string]float64 `json:"p99_phases_ms"`
+	// Each phase's own percentiles, over all the moves.
+	Phases operations `json:"phases"`
 }
 
 func newBreakdown() *breakdown {
-	return &breakdown{operationReport: operationReport{Latencies: histogram{}}, Sums: map[int64]phases{}}
+	return &breakdown{operationReport: operationReport{Latencies: histogram{}}, Sums: map[int64]phases{}, Phases: operations{}}
 }
 
 func (b *breakdown) add(latency time.Duration, spent phases) {
 	b.Latencies.add(latency)
 	b.addSum(bucketOf(latency), spent)
+	for p, name := range phaseNames {
+		b.Phases.named(name).Latencies.add(spent[p])
+	}
 }
 
 func (b *breakdown) addSum(bucket int64, spent phases) {
@@ -75,6 +80,7 @@ func (b *breakdown) addSum(bucket int64, spent phases) {
 
 func (b *breakdown) merge(other *breakdown) {
 	b.Latencies.merge(other.Latencies)
+	b.Phases.merge(other.Phases)
 	for bucket, spent := range other.Sums {
 		b.addSum(bucket, spent)
 	}
@@ -82,6 +88,7 @@ func (b *breakdown) merge(other *breakdown) {
 
 func (b *breakdown) summarise() {
 	b.operationReport.summarise()
+	b.Phases.summarise()
 	b.Median, b.Tail = b.meanBetween(0.45, 0.55), b.meanBetween(0.985, 0.995)
 }
 
