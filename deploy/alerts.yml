@@ -131,7 +131,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} refused {{ $labels.feature }}, and the client may not have noticed"}
 
       - alert: WaybillOverloaded
-        expr: rate(waybill_overloaded_total[5m]) > 0 or rate(waybill_dropped_messages_total[5m]) > 0
+        expr: rate(waybill_overloaded_total[5m]) > 0 or rate(waybill_dropped_messages_total[5m]) > 0 or rate(waybill_gate_refused_total[5m]) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is turning work away"}

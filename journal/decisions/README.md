@@ -42,7 +42,7 @@ The problem, the options that were tried, and why one was chosen.
 | Page | Date | Status |
 |---|---|---|
 | [One budget a turn, and no waiting for drafts](one-budget-a-turn.md) | 2027-01-08 | current |
-| [A primary that is behind tells routers how much to send](backpressure.md) | 2027-01-09 | current |
+| [A primary that is behind tells routers how much to send](backpressure.md) | 2027-01-09 | superseded by the gate |
 | [An allowance for prices that have risen](risen-prices.md) | 2027-01-09 | current |
 
 ## Lost groups
@@ -195,6 +195,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |
 | [Workers draft, and one thread decides](workers.md) | 2027-01-08 | current |
+| [One gate: work waits before it holds anything](the-gate.md) | 2027-01-10 | current |
 
 ## Storage
 

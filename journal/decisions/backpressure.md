@@ -1,6 +1,6 @@
 # A primary that is behind tells routers how much to send
 
-*2027-01-09 · limits · current*
+*2027-01-09 · limits · superseded by [the gate](the-gate.md)*
 
 **Problem.** [With 11,000 requests in a primary, each costs nearly twice as much](../bugs/sharding/bug-backlog_from_many_clients_never_drains.md), and a burst never drains.
 

@@ -73,6 +73,7 @@ impl Primary {
         if let Some((at, _)) = self.unlevel.take_if(|(_, index)| replica.is_in_every_backup(*index)) {
             self.shard.set_level_at(at);
         }
+        self.shard.set_now(now);
         self.shard.set_disk_full(replica.is_out_of_space());
         self.shard.set_room(replica.room_bytes());
         self.shard.set_spare(replica.spare_bytes());

@@ -40,6 +40,8 @@ impl VersionGate {
     pub const READ_LOCK_HINTS: Self = Self(32);
     /// A restored document may be inserted with its keys checked.
     pub const CHECKED_RESTORES: Self = Self(32);
+    /// A primary tells routers how long it has had their requests, and how late new work is.
+    pub const TIMINGS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

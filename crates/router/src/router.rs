@@ -9,6 +9,7 @@ use waybill_protocol::{Now, RouterId};
 use crate::commit::HoldPoint;
 use crate::config::{Config, Tuning};
 use crate::error::{Cause, Result};
+use crate::runtime::GateStatus;
 use crate::state::Process;
 use crate::stats::Stats;
 use crate::worker::Worker;
@@ -47,6 +48,10 @@ impl Router {
     /// How many reads are waiting for other clients to take their replies.
     pub fn memory_waiters(&self) -> usize {
         self.0.operation.memory_waiters()
+    }
+
+    pub fn gate_status(&self) -> GateStatus {
+        self.0.runtime.gate_status()
     }
 
     pub fn stats(&self) -> Stats {

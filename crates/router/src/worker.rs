@@ -1,5 +1,7 @@
 //! One thread's core, and the interface by which a server or a simulator drives it.
 
+use std::time::Duration;
+
 use waybill_protocol::{GroupId, Instant, MemberId, NodeMessage, Now, Stall};
 
 use crate::admin::Admin;
@@ -96,7 +98,11 @@ impl Worker {
                 self.driver().links().handle_reply(now.instant, from, id, result, effort);
             }
             NodeMessage::Queued { id, stall } => self.driver().links().handle_queued(now.instant, from, id, stall),
-            NodeMessage::Window { after, room } => self.driver().handle_window(from, after, room),
+            NodeMessage::Timing { id, held_micros, backlog_micros } => {
+                let [held, backlog] = [held_micros, backlog_micros].map(|micros| Duration::from_micros(micros.into()));
+                self.driver().handle_timing(from, id, held, backlog)
+            }
+            NodeMessage::Window { .. } => {}
             NodeMessage::Suspect { id, term } => self.driver().links().handle_suspect(from, id, term),
             NodeMessage::Acquitted { id, term } => self.driver().links().handle_acquittal(from, id, term),
             NodeMessage::Wounded { id, attempt, stall } => {
@@ -172,6 +178,11 @@ impl Worker {
     /// Holds a request back while the link to its node has no room for one of so many bytes. Call it again when one has.
     pub fn drain_effects_within(&self, has_room: impl Fn(NodeId, usize) -> bool, apply: impl FnMut(Effect<'_>)) {
         self.driver().drain(has_room, apply);
+    }
+
+    /// Tells the gate how long the thread took from one wait to the next. Without this, it never finds the thread full.
+    pub fn note_turn(&self, took: Duration) {
+        self.driver().note_turn(took);
     }
 
     /// When `run` is next needed, if nothing arrives first.

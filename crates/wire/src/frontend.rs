@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use waybill_protocol::Instant;
-use waybill_router::{Admission, ReplyMemory, TaskId, Worker};
+use waybill_router::{ReplyMemory, TaskId, Worker};
 
 use crate::access::{LoginAttempt, LoginThrottle, Ration};
 use crate::activity::{Activities, Review, lock};
@@ -102,7 +102,6 @@ pub(crate) struct Shared {
 pub(crate) struct Host {
     pub(crate) worker: Worker,
     pub(crate) shared: Arc<Shared>,
-    pub(crate) admission: Admission,
     pub(crate) effects: RefCell<Vec<Effect>>,
     /// A command other than `hello` has begun since `poll_activity`.
     pub(crate) has_worked: Cell<bool>,
@@ -122,7 +121,6 @@ impl Frontend {
         let host = Host {
             worker,
             shared: service.0.clone(),
-            admission: Admission::default(),
             effects: RefCell::default(),
             has_worked: Cell::default(),
             finished: RefCell::default(),
@@ -230,7 +228,6 @@ impl Frontend {
     /// Ends a turn. `apply` may call this frontend.
     pub fn drain_effects(&mut self, mut apply: impl FnMut(&mut Self, Effect)) {
         self.review();
-        self.host.admission.end_turn();
         let mut effects = self.host.effects.take();
         effects.drain(..).for_each(|effect| apply(self, effect));
         // Only tasks add effects, and none has run since. The buffer goes back for the sake of its capacity.

@@ -18,6 +18,7 @@ mod fail_point;
 mod finished;
 mod frame;
 mod frontend;
+mod gate;
 mod leaving;
 mod local;
 mod long_reply;

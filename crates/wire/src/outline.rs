@@ -110,14 +110,16 @@ impl<'a> Outline<'a> {
                 self.found.map_or_else(|| field(self.body(), "query"), |found| found.filter)
             }
             "aggregate" => field(items(field(self.body(), "pipeline")).next()?, "$match"),
-            "update" | "delete" => {
-                let name = self.batch_name()?;
-                let beside = self.sequences(name).find_map(Sequence::first);
-                field(beside.or_else(|| items(field(self.body(), name)).next())?, "q")
-            }
+            "update" | "delete" => field(self.first_statement()?, "q"),
             _ => None,
         };
         filter?.as_document()
+    }
+
+    /// That is a batch's first document, update or delete. It has values too.
+    pub(crate) fn first_statement(&self) -> Option<&'a RawDocument> {
+        let name = self.batch_name()?;
+        self.sequences(name).find_map(Sequence::first).or_else(|| items(field(self.body(), name)).next())
     }
 
     pub(crate) fn sort(&self) -> Option<&'a RawDocument> {

@@ -82,12 +82,12 @@ impl Request {
 }
 
 impl Demand {
-    /// Whether nothing is wasted if it waits in its router for a window, or is shed because its group is late.
+    /// Whether its wait for a primary's thread shows routers that the group is full.
     pub fn is_new(self) -> bool {
         self.work == Work::New
     }
 
-    /// Whether it is a read or a write. Those use up a window, are cancelled when nobody waits, and are spread out when resent.
+    /// Whether it is a read or a write. Those are cancelled when nobody waits, and are spread out when resent.
     pub fn is_statement(self) -> bool {
         matches!(self.work, Work::New | Work::Continuing)
     }

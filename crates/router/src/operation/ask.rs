@@ -10,11 +10,11 @@ use waybill_protocol::{
 };
 
 use super::Operation;
+use super::admit::hotspot_of;
 use super::loss_guard::Dispatch;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::routing::{Repair, WayOut};
 use crate::runtime::{Answer, Call, Question, rarely, reply_to};
-use crate::transaction::Transaction;
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -181,12 +181,10 @@ impl Operation {
         }
     }
 
-    /// Waits for the group's window, and sends the request again if the group is replaced meanwhile.
+    /// Sends the request again if the group is replaced meanwhile.
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
-        if self.needs_window(group, &request) && !self.worker.try_window(group) {
-            rarely(|| self.worker.await_window(group)).await?;
-            self.may_be_held_back.set(false);
-        }
+        let suspect = self.transaction().and_then(|transaction| Some((transaction, hotspot_of(group, &request)?)));
+        suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, false));
         let (guard, way_out) = (&self.loss_guard, WayOut::of(&request));
         let dispatch = Dispatch::new(self, route, group, &request);
         guard.before_first_send(dispatch).await?;
@@ -196,7 +194,15 @@ impl Operation {
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
             };
             self.cost.iter().for_each(|cost| cost.note_request(group));
-            let mut answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
+            let mut call = self.call(group, request);
+            let mut answer = match call.unless_held_up().await {
+                Some(answer) => answer,
+                None => {
+                    suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, true));
+                    self.place().inspect(|place| place.stand_aside());
+                    rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await
+                }
+            };
             self.cost.iter().for_each(|cost| cost.note_answer(route, &answer));
             if !matches!(answer.result, Err(Failure::Replaced)) {
                 guard.after_reply(dispatch, sent_under, &mut answer).await?;
@@ -223,15 +229,6 @@ impl Operation {
             // A transaction judges by the first route whether a lock can stand for the reply.
             _ => later.places_like(route) && (self.transaction().is_none() || route.names_like(later)),
         }
-    }
-
-    /// Never while it may hold a lock, in this group or another.
-    fn needs_window(&self, group: GroupId, request: &Request) -> bool {
-        let has_locks = |it: &Transaction| it.watch(group).is_some() || it.writes_at(group).is_some();
-        self.may_be_held_back.get()
-            && request.demand().is_new()
-            && self.watch.is_none()
-            && !self.transaction().is_some_and(has_locks)
     }
 
     fn call<Q: Ask>(&self, group: GroupId, request: Q) -> Call<'_, Q> {

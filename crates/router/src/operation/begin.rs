@@ -55,9 +55,6 @@ impl Operations {
         let mut operation = self.operation(scope);
         (operation.session, operation.limit, operation.first_claim) = (context.session, limit, first_claim);
         operation.client_time = context.client_time;
-        // A rerun has been through the retry limiter, and would lose again if its snapshot grew stale.
-        let is_rerun = operation.transaction().is_some_and(|transaction| transaction.pass.is_some());
-        operation.may_be_held_back.set(!is_rerun && !context.mode.continues_transaction());
         if let Scope::Snapshot(at) = operation.scope {
             // Its driver will read at this time from now on, even if this command reads nothing.
             operation.read_time = at.unwrap_or_else(|| self.floor());

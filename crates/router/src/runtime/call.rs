@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use waybill_protocol::{Ask, Failure, GroupId, Reply, Request, RequestId};
 
 use super::Runtime;
-use super::links::{Answer, Watch};
+use super::links::{Answer, Links, Watch};
 use crate::error::{Cause, unexpected_reply};
 
 /// Awaiting it suits a request that names no version of a collection, and so cannot be misrouted. Others need `answer`.
@@ -58,14 +58,22 @@ impl<Q: Ask> Call<'_, Q> {
     }
 
     /// `None` if its group lacks a primary first. It may then be awaited again.
-    pub(crate) async fn unless_outage(&mut self) -> Option<Answer<Q::Reply>> {
-        poll_fn(|context| match self.poll_answer(context) {
-            Poll::Pending if self.id.is_some_and(|id| self.worker.local().links.borrow().has_met_outage(id)) => {
+    pub(crate) fn unless_outage(&mut self) -> impl Future<Output = Option<Answer<Q::Reply>>> {
+        self.unless(Links::has_met_outage)
+    }
+
+    /// As `unless_outage`, and also `None` once the request is known to be waiting for a lock.
+    pub(crate) fn unless_held_up(&mut self) -> impl Future<Output = Option<Answer<Q::Reply>>> {
+        self.unless(|links, id| links.awaits_lock(id) || links.has_met_outage(id))
+    }
+
+    fn unless(&mut self, stops: impl Fn(&Links, RequestId) -> bool) -> impl Future<Output = Option<Answer<Q::Reply>>> {
+        poll_fn(move |context| match self.poll_answer(context) {
+            Poll::Pending if self.id.is_some_and(|id| stops(&self.worker.local().links.borrow(), id)) => {
                 Poll::Ready(None)
             }
             polled => polled.map(Some),
         })
-        .await
     }
 
     /// Answers in its group's place, unless that has answered.

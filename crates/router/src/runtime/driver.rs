@@ -42,12 +42,17 @@ impl Driver<'_> {
         *lock(&self.0.process().peer_clocks) = witnesses.peer_clocks();
     }
 
-    pub(crate) fn handle_window(&self, from: NodeId, after: RequestId, room: Option<u32>) {
-        let links = self.links();
-        if let Some(term) = links.serving_term(from.group).filter(|_| links.is_primary(from)) {
-            let room = room.map(|room| (room as usize).saturating_sub(links.statements_sent_after(from.group, after)));
-            self.0.local().windows.borrow_mut().set(self.0.now().instant, from.group, term, room);
+    pub(crate) fn handle_timing(&self, from: NodeId, id: RequestId, held: Duration, backlog: Duration) {
+        let (links, now) = (self.links(), self.0.now().instant);
+        if let Some(term) = links.serving_term(from.group).filter(|_| links.is_primary(from))
+            && let Some(out) = links.time_out(now, from.group, id)
+        {
+            self.0.local().gate.borrow_mut().note_timing(from.group, term, out.saturating_sub(held), backlog, now);
         }
+    }
+
+    pub(crate) fn note_turn(&self, took: Duration) {
+        self.0.local().gate.borrow_mut().note_turn(took);
     }
 
     pub(crate) fn handle_report(&self, from: NodeId, id: RequestId, report: Document) {
@@ -72,7 +77,6 @@ impl Driver<'_> {
 
     pub(crate) fn ping(&self, oldest_snapshot: Option<Timestamp>, reads_users: bool) {
         self.links().ping(self.0.now().instant, oldest_snapshot, reads_users);
-        self.0.local().windows.borrow_mut().review(self.0.now().instant, |group| self.0.serving_term(group));
         self.0.local().inspections.borrow_mut().review_alarms(self.0.is_cut_off());
     }
 
@@ -94,7 +98,9 @@ impl Driver<'_> {
         let (local, now) = (self.0.local(), self.0.now().instant);
         self.links().handle_timeout(now);
         local.timers.borrow_mut().fire(now);
+        local.gate.borrow_mut().begin_turn(now, &self.links(), &self.0.process().gates);
         local.executor.run();
+        local.gate.borrow_mut().end_turn(now);
     }
 
     pub(crate) fn drain(&self, has_room: impl Fn(NodeId, usize) -> bool, apply: impl FnMut(Effect<'_>)) {
@@ -108,7 +114,8 @@ impl Driver<'_> {
         if local.executor.has_ready() {
             return Some(self.0.now().instant);
         }
-        let others = [local.timers.borrow().next(), local.links.borrow().poll_timeout()];
+        let gate = local.gate.borrow().poll_timeout(self.0.now().instant);
+        let others = [local.timers.borrow().next(), local.links.borrow().poll_timeout(), gate];
         others.into_iter().flatten().chain([local.ping_due.get()]).min()
     }
 

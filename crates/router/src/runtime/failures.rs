@@ -22,6 +22,7 @@ pub(super) struct Failures {
 impl Shared {
     pub(crate) fn report(&self, stats: &mut Stats) {
         stats.background_failures = self.failures.count.get();
+        stats.reruns_held = self.gates.reruns_held.get();
     }
 }
 

@@ -135,6 +135,17 @@ impl Client {
         self.worker.begin(self.context).await
     }
 
+    /// As a frontend does, before it begins a read or a write with this filter.
+    pub(crate) async fn admitted(&self, tenant: u8, command: &str, filter: RawDocumentBuf) -> Result<Operation> {
+        let (database, collection) = STOCK.split_once('.').unwrap();
+        let tenant = std::net::IpAddr::from([10, 0, 0, tenant]).into();
+        let (mut context, arrival) = (self.context, Arrival { tenant, command, database, collection });
+        let place = self.worker.admit(&mut context, arrival, || Heading::Filter(&filter)).await?;
+        let mut operation = self.worker.begin(context).await?;
+        operation.keep_place(place);
+        Ok(operation)
+    }
+
     pub(crate) async fn write(&self, write: WriteOp) -> Result<Applied> {
         Ok(self.write_all(vec![write], true).await?.remove(0).result?)
     }

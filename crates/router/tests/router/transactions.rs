@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{CommitRequest, Document, GroupId, Request, TransactionId};
+use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
 use waybill_router::*;
 
 use crate::client::*;
@@ -355,21 +355,31 @@ fn once_a_read_is_known_to_lead_to_a_write_that_write_needs_no_round_trip() {
 }
 
 /// Sessions 1 to 20 have each lost a conflict, in that order, and the first statements of their reruns have been sent.
-fn with_reruns() -> (Cluster, Vec<Pending<Result<Vec<Document>>>>) {
+fn with_reruns() -> (Cluster, Vec<Pending<()>>) {
     let mut cluster = Cluster::with_stock();
-    for session in 1..=20 {
-        read_in(&mut cluster, id(session), 0);
-    }
-    cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
-    for session in 1..=20 {
-        assert_rerun(cluster.write_in(0, id(session), vec![add(0, 1)]), Code::WriteConflict);
-    }
-    let reads = Vec::from_iter((1..=20).map(|session| {
-        let query = find(rawdoc! { "site": 1, "count": 0 });
-        cluster.start(0, async move |client| client.in_transaction(rerun(session)).find(query).await)
-    }));
+    lose_conflicts(&mut cluster, 1..=20, 0);
+    let reads = Vec::from_iter((1..=20).map(|session| start_at_the_gate(&mut cluster, rerun(session))));
     cluster.pass(50);
     (cluster, reads)
+}
+
+fn lose_conflicts(cluster: &mut Cluster, sessions: std::ops::RangeInclusive<u32>, site: i32) {
+    for session in sessions.clone() {
+        read_in(cluster, id(session), site);
+    }
+    cluster.run(0, async move |client| client.write(add(site, 1)).await).unwrap();
+    for session in sessions {
+        assert_rerun(cluster.write_in(0, id(session), vec![add(site, 1)]), Code::WriteConflict);
+    }
+}
+
+fn start_at_the_gate(cluster: &mut Cluster, id: TransactionId) -> Pending<()> {
+    cluster.start(0, async move |client| {
+        let filter = rawdoc! { "site": 1, "count": 0 };
+        let mut operation = client.in_transaction(id).admitted(1, "find", filter.clone()).await.unwrap();
+        operation.find(STOCK, find(filter), Batching::default()).await.unwrap();
+        operation.succeed();
+    })
 }
 
 fn rerun(session: u32) -> TransactionId {
@@ -378,36 +388,33 @@ fn rerun(session: u32) -> TransactionId {
 
 #[test]
 fn more_reruns_start_at_a_time_while_they_commit_and_fewer_once_they_do_not() {
-    for (commits, expected) in [(true, 13), (false, 12)] {
-        let (mut cluster, reads) = with_reruns();
-        // The first did not have to wait, and the one that takes its place did.
-        let waiting = reads.iter().position(|read| !read.is_done()).unwrap();
-        for (id, commits) in [(rerun(1), true), (rerun(waiting as u32 + 1), commits)] {
-            match commits {
-                true => cluster.commit(0, id, None).unwrap(),
-                false => {
-                    cluster.run(0, async move |client| client.worker.abort_transaction(id, None, None).await).unwrap()
-                }
-            }
-            cluster.pass(50);
-        }
-        assert_eq!(reads.iter().filter(|read| read.is_done()).count(), expected);
-    }
+    let (mut cluster, reads) = with_reruns();
+    let begun = || reads.iter().filter(|read| read.is_done()).count();
+    cluster.commit(0, rerun(1), None).unwrap();
+    cluster.pass(50);
+    assert_eq!(begun(), 6, "one takes its place, and another the new one");
+    cluster.run(0, async move |client| client.worker.abort_transaction(rerun(2), None, None).await).unwrap();
+    cluster.pass(50);
+    assert_eq!(begun(), 7);
+    cluster.run(0, async move |client| client.worker.abort_transaction(rerun(3), None, None).await).unwrap();
+    cluster.pass(50);
+    assert_eq!(begun(), 7, "the new place has been taken back");
 }
 
 #[test]
-fn reruns_after_conflicts_start_a_few_at_a_time_and_first_attempts_pass_them() {
+fn reruns_over_one_document_start_a_few_at_a_time_and_other_transactions_pass_them() {
     let (mut cluster, reads) = with_reruns();
     let begun = || reads.iter().filter(|read| read.is_done()).count();
-    cluster.write_in(0, id(30), vec![add(2, 1)]).unwrap();
-    assert_eq!(begun(), 10);
-    cluster.commit(0, rerun(1), None).unwrap();
-    cluster.pass(50);
-    assert_eq!(begun(), 11);
-    // The others stay open and idle, so their passes lapse, and both ends of the line get new ones.
-    cluster.pass(440);
-    assert!(reads[19].is_done());
-    cluster.pass(100);
+    lose_conflicts(&mut cluster, 31..=31, 2);
+    for other in [id(30), rerun(31)] {
+        let read = start_at_the_gate(&mut cluster, other);
+        cluster.finish(read);
+    }
+    assert!(begun() == 4 && reads[..4].iter().all(Pending::is_done));
+    // They stay open and idle, so their places lapse.
+    cluster.pass(500);
+    assert_eq!(begun(), 8);
+    cluster.pass(1500);
     assert_eq!(begun(), 20);
 }
 

@@ -87,6 +87,7 @@ impl Admin {
                 page.counter("transactions_aborted", "Transactions aborted", stats.transactions_aborted);
                 page.counter("snapshots_advanced", "Conflicts spared by moving a snapshot", stats.snapshots_advanced);
                 page.counter("reruns_held", "Reruns that waited for others to end", stats.reruns_held);
+                super::gate::write_metrics(&self.router.gate_status(), &mut page);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
                 page.counter("background_failures", "Times that work for no client failed", stats.background_failures);
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);

@@ -11,6 +11,7 @@ mod console;
 mod door;
 mod drain;
 mod event_loop;
+mod gate;
 mod history;
 mod scratch;
 mod slow_log;
@@ -178,6 +179,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         cluster,
         listen: config.listen,
         http: config.http,
+        router: router.clone(),
         worker,
         traffic: traffic.clone(),
         history,

@@ -1,6 +1,6 @@
 //! Admission control: which work a primary takes on, which waits, and which it turns away.
 //!
-//! Invariant: neither memory nor waiting grows without bound, and all that ends a transaction is let in, since it frees
+//! Invariant: memory does not grow without bound, and all that ends a transaction is let in, since it frees
 //! memory. No answer rests on anything here.
 //!
 //! The less urgent some work is, the sooner it gives way. `Request::demand` says which row a request is in.
@@ -8,19 +8,17 @@
 //! | Work | When the thread is behind | Its part of the overlay | Beyond that |
 //! |---|---|---|---|
 //! | Votes and decisions | Go first | No limit | |
-//! | Transactions' statements | Have a head start; only the first is shed | All | Shed |
-//! | Other reads and writes | Queue, and are shed once the queue is late | All | Shed |
+//! | Transactions' statements | Have a head start | All | Shed |
+//! | Other reads and writes | Queue | All | Shed |
 //! | Those to a collection with large writes | The same | Half | Shed |
 //! | Imports of ranges | Take short slices | A quarter | One step at a time |
 //! | Index builds and sweeps | Take short slices, and rest | A sixteenth | One step at a time |
 //!
-//! When the queue is long, `schedule::backpressure` has new work wait in the routers.
+//! When the queue is long, `schedule::timings` tells the routers, and new work waits at their gates.
 
 mod deference;
 mod headroom;
 mod slices;
-
-use std::time::Duration;
 
 use waybill_protocol::{CollectionId, Failure, Instant, Request, Staging, encoded_size};
 
@@ -35,8 +33,6 @@ const PARKED_BYTES_MAX: usize = 256 << 20;
 const PARKED_FOR_LOCKS_BYTES_MAX: usize = 192 << 20;
 /// `REQUESTS_MAX` is bound enough for requests up to this size.
 const SMALL_REQUEST_BYTES: usize = 1 << 10;
-/// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
-const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Admission {
     overlay_bytes_max: usize,
@@ -61,8 +57,6 @@ pub(crate) struct Pressure {
     pub(crate) requests: usize,
     pub(crate) parked_bytes: usize,
     pub(crate) overlay_bytes: usize,
-    /// Since when work has been due for the thread or the disk.
-    pub(crate) behind_since: Option<Instant>,
 }
 
 /// How far the store is behind what has been staged.
@@ -95,12 +89,7 @@ impl Admission {
             Staging::ShareOf(collection) => pressure.overlay_bytes >= self.overlay_bytes_for(collection, now),
         };
         let lacks_room = !pressure.has_room_for(request, PARKED_BYTES_MAX, 2);
-        if pressure.requests >= REQUESTS_MAX || lacks_room || is_overlay_full {
-            return Some(Failure::Overloaded);
-        }
-        // Work that has begun here is let in, or what it has cost so far would be wasted.
-        let is_late = pressure.behind_since.is_some_and(|since| since + LATENESS_MAX <= now);
-        (is_late && demand.is_new()).then_some(Failure::Congested)
+        (pressure.requests >= REQUESTS_MAX || lacks_room || is_overlay_full).then_some(Failure::Overloaded)
     }
 
     /// If not, the request waits in its router, which sends it again.

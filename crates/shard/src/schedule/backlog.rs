@@ -37,19 +37,11 @@ impl Scheduler {
         Some(task)
     }
 
-    pub(crate) fn advertise_windows(&mut self, env: &Env, log: &mut Log) {
-        let (backpressure, now) = (&mut self.waiting.backpressure, env.now().instant);
-        if backpressure.is_due(now) {
-            backpressure.advertise(now).for_each(|(link, window)| log.notify(link, window));
-        }
-    }
-
     pub(crate) fn pressure(&self, log: &Log) -> Pressure {
         Pressure {
             requests: self.waiting.len() + log.held_replies(),
             parked_bytes: self.waiting.request_bytes(),
             overlay_bytes: log.pending_bytes(),
-            behind_since: self.waiting.backlog_due().into_iter().chain(self.prefetches.backlog_began()).min(),
         }
     }
 }

@@ -27,6 +27,10 @@ use crate::txn::read_locks::is_read_lock;
 /// after `Patience::longest` any waiter will do, so no deadlock outlasts that.
 const FEW_HOLDERS: usize = 16;
 
+/// In a longer queue, those behind the first are reviewed less often in proportion, or the reviews would slow the queue itself.
+const WRITERS_PER_PERIOD: usize = 500;
+const PERIODS_MAX: usize = 10;
+
 /// A request that a review has ended the wait of.
 pub(crate) enum Reviewed {
     /// Its time has come, so it takes its chance with any backlog.
@@ -92,7 +96,11 @@ impl Scheduler {
         let woundable_at = stalls
             .filter(|(stall, _)| *stall == Stall::Waiting)
             .map(|(_, since)| since + txns.patience().before_wounding(env.now().instant));
-        let review_at = env.now().instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE);
+        let crowding = match txns.locks().writers_waiting(key) / WRITERS_PER_PERIOD {
+            periods @ 2.. if !txns.locks().first_writers(key).any(|first| first == ticket) => periods.min(PERIODS_MAX),
+            _ => 1,
+        };
+        let review_at = env.now().instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE * crowding as u32);
         let review_at = woundable_at.filter(|&at| at > env.now().instant).fold(review_at, Instant::min);
         let others: Vec<_> = others.map(|&holder| (holder, grounds_to_wound(env, txns, holder, key, task))).collect();
         let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.rank);

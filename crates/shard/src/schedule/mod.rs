@@ -5,7 +5,6 @@
 //! `Scheduler::park` asserts it.
 
 mod backlog;
-mod backpressure;
 pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
@@ -14,17 +13,18 @@ mod plain_waits;
 pub(crate) mod prefetch;
 mod routers;
 pub(crate) mod task;
+mod timings;
 pub(crate) mod waiting;
 mod windows;
 pub(crate) mod workers;
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, LinkId, NodeMessage, Request, RequestId, RouterId, Timestamp};
+use waybill_protocol::{Instant, LinkId, NodeMessage, Request, RequestId, RouterId, Timestamp, VersionGate};
 use waybill_storage::{Store, StoreError};
 
 use crate::base::wait::{Round, Ticket};
-use crate::data::Data;
+use crate::data::{Data, version};
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::expiry::ExpiryShare;
@@ -86,8 +86,7 @@ impl Scheduler {
 
     pub(crate) fn poll_timeout(&self, env: &Env) -> Option<Instant> {
         let may_run = self.waiting.has_backlog() || self.waiting.first_with_room().is_some();
-        let timers = [self.waiting.next_review(), self.waiting.backpressure.poll_timeout()];
-        may_run.then_some(env.now().instant).into_iter().chain(timers.into_iter().flatten()).min()
+        may_run.then_some(env.now().instant).into_iter().chain(self.waiting.next_review()).min()
     }
 
     pub(crate) fn set_links_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
@@ -105,12 +104,27 @@ impl Scheduler {
         self.expiry.charge(request, data.collections(), work, env.now().instant);
     }
 
-    pub(crate) fn poll_message(&mut self, log: &mut Log) -> Option<(LinkId, NodeMessage)> {
-        let (link, message) = log.poll_message()?;
+    pub(crate) fn poll_message(&mut self, env: &Env, log: &mut Log) -> Option<(LinkId, NodeMessage)> {
+        let timings = &mut self.waiting.timings;
+        let (link, message) = timings.next_reply.take().or_else(|| log.poll_message())?;
         if let NodeMessage::Reply { id, .. } = message {
+            if let Some(arrived) = timings.take(link, id) {
+                let micros_since = |then| u32::try_from((env.now().instant - then).as_micros()).unwrap_or(u32::MAX);
+                let began = timings.backlog_began().into_iter().chain(self.prefetches.backlog_began()).min();
+                let (held_micros, backlog_micros) = (micros_since(arrived), began.map_or(0, micros_since));
+                timings.next_reply = Some((link, message));
+                return Some((link, NodeMessage::Timing { id, held_micros, backlog_micros }));
+            }
             self.waiting.windows.release(link, id);
         }
         Some((link, message))
+    }
+
+    /// A group's version only rises within a term, so this reads it only until timings are allowed.
+    pub(crate) fn review_version(&mut self, log: &Log, store: &dyn Store) -> Result<(), StoreError> {
+        let are_allowed = &mut self.waiting.timings.are_allowed;
+        *are_allowed = *are_allowed || VersionGate::TIMINGS.is_open_at(version::of_group(log.view(store))?);
+        Ok(())
     }
 
     pub(crate) fn is_prefetching(&self) -> bool {

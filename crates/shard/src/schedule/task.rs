@@ -3,8 +3,8 @@
 use std::cell::{Cell, OnceCell};
 
 use waybill_protocol::{
-    Attempt, DefinitionRequest, Effort, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
-    check_size, encoded_size,
+    Attempt, DefinitionRequest, Effort, Failure, Instant, LARGE_MESSAGE_BYTES, LinkId, NodeMessage, Reply, Request,
+    RequestId, Timestamp, check_size, encoded_size,
 };
 use waybill_storage::StoreError;
 
@@ -83,7 +83,6 @@ impl Scheduler {
     ) -> Box<Task> {
         let now = env.now();
         request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
-        self.waiting.backpressure.hear(link, id);
         let time = log.clock().max(now.wall);
         let rank = rank(&request, time);
         let parse = |request: &Request| {
@@ -145,7 +144,7 @@ impl Scheduler {
         task.note_run(env, &outcome);
         let (result, safety) = match outcome {
             Ok((reply, safety)) => (Ok(reply), safety),
-            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
+            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::UnknownCollection))) => {
                 (Err(failure), Safety::Now)
             }
             Err(Halt::Fail(failure)) => (Err(failure), Safety::Logged),
@@ -175,6 +174,9 @@ impl Scheduler {
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);
+        if bytes < LARGE_MESSAGE_BYTES {
+            self.waiting.timings.note_finished(task.link, task.id, task.arrived, env.now().instant);
+        }
         let Task { id, effort, .. } = *task;
         let reply = NodeMessage::Reply { id, clock: log.clock(), epoch: ledger.epoch().began(), result, effort };
         log.reply(task.link, reply, ledger.epoch().hold_back(gate));

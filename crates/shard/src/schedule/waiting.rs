@@ -12,9 +12,9 @@ use crate::data::draft::Drafts;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
-use crate::schedule::backpressure::Backpressure;
 use crate::schedule::plain_waits::REPORTED_AFTER;
 use crate::schedule::task::Task;
+use crate::schedule::timings::Timings;
 use crate::schedule::windows::Windows;
 use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
@@ -40,7 +40,7 @@ pub(crate) struct Waiting {
     reviews: BTreeSet<(Instant, Ticket)>,
     backlog: BTreeSet<(Instant, Ticket)>,
     for_rounds: BTreeSet<(Round, Ticket)>,
-    pub(super) backpressure: Backpressure,
+    pub(super) timings: Timings,
     pub(crate) windows: Windows,
     pub(crate) workers: Workers,
     draft_bytes: usize,
@@ -86,11 +86,6 @@ impl Waiting {
         !self.backlog.is_empty()
     }
 
-    /// The rank of the first in the backlog, which is when it should have run.
-    pub(crate) fn backlog_due(&self) -> Option<Instant> {
-        self.backlog.first().map(|&(rank, _)| rank)
-    }
-
     pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Box<Task>> {
         let &(_, ticket) = self.backlog.first()?;
         self.take(txns, ticket)
@@ -117,7 +112,7 @@ impl Waiting {
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) | Wait::Worker => {}
         }
         if task.is_new {
-            self.backpressure.dequeue(task.link);
+            self.timings.dequeue(ticket);
         }
         self.draft_bytes -= task.drafts.bytes;
         self.request_bytes -= task.request_bytes();
@@ -133,7 +128,7 @@ impl Waiting {
     pub(crate) fn cancel_link(&mut self, txns: &mut Transactions, link: LinkId) {
         let ids: Vec<_> = self.by_request.keys().filter(|(from, _)| *from == link).copied().collect();
         ids.into_iter().for_each(|(link, id)| self.cancel(txns, link, id));
-        self.backpressure.close(link);
+        self.timings.close(link);
     }
 
     /// Has the request run again at once, whatever it was waiting for.
@@ -216,7 +211,7 @@ impl Scheduler {
         self.waiting.draft_bytes += task.drafts.bytes;
         self.waiting.request_bytes += task.request_bytes();
         if task.is_new {
-            self.waiting.backpressure.enqueue(task.link);
+            self.waiting.timings.enqueue(ticket, task.arrived);
         }
         let review_at = match wait {
             Wait::FreeWorker | Wait::Worker => NEVER,

@@ -265,6 +265,10 @@ impl Locks {
         self.by_key.get(key).into_iter().flat_map(|lock| lock.writers.keys().map(|&(_, ticket)| ticket)).take(8)
     }
 
+    pub(crate) fn writers_waiting(&self, key: &LockKey) -> usize {
+        self.by_key.get(key).map_or(0, |lock| lock.writers.len())
+    }
+
     /// The next waiter to run. Call it until there is none.
     pub(crate) fn next_woken(&mut self) -> Option<Ticket> {
         self.turn = None;

@@ -189,19 +189,13 @@ fn deletions_count_towards_a_transactions_size() {
 }
 
 #[test]
-fn new_work_is_shed_while_the_backlog_is_seconds_behind_and_work_that_has_begun_is_not() {
+fn new_work_is_served_though_the_backlog_is_seconds_behind() {
     let mut primary = with_documents(2000, 1);
     let count = read_all(&primary, rawdoc! {}, Yield::Count);
-    let first = page(primary.call(Request::Read(count.clone())));
-    let crowd: Vec<_> = (0..20).map(|_| primary.send(Request::Read(count.clone()))).collect();
+    let mut crowd: Vec<_> = (0..20).map(|_| primary.send(Request::Read(count.clone()))).collect();
     primary.now.instant = primary.now.instant + std::time::Duration::from_secs(2);
-
-    let new = primary.send(Request::Read(count.clone()));
-    assert!(matches!(primary.answer(new), Some(Err(Failure::Congested))));
-    let rest = Read { resume: first.resume, time: ReadTime::At(first.time), ..count.clone() };
-    assert!(primary.call(Request::Read(rest)).is_ok());
+    crowd.push(primary.send(Request::Read(count)));
     assert!(crowd.into_iter().all(|id| primary.await_answer(id).is_ok()));
-    assert!(primary.call(Request::Read(count)).is_ok());
 }
 
 /// A search of one list for each item of another would take minutes. This takes about a second.

@@ -150,6 +150,7 @@ impl World {
             | NodeMessage::CatalogServes
             | NodeMessage::CatalogVintage(_)
             | NodeMessage::RelayIsFull(_)
+            | NodeMessage::Timing { .. }
             | NodeMessage::Window { .. } => (None, None),
             NodeMessage::Configuration { .. } => (None, None),
             NodeMessage::BackupPage { page, .. } => match page {

@@ -1,156 +1,193 @@
-//! A line of one thread's tasks, in the order of their keys and then of their arrivals. What they wait for is its owner's business.
+//! The order in which waiting commands are admitted: reruns first, and then tenants in turn, each in its order of arrival.
 //!
-//! Invariant: a task is in line for exactly as long as it holds its `Place`, so one that is cancelled holds up nobody.
+//! Invariant: a command is passed over only while its own lane has no room, or for a tenant that was served less recently than its own.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::future::poll_fn;
-use std::rc::Rc;
-use std::task::{Poll, Waker};
+
+use futures::channel::oneshot;
+use hashlink::LinkedHashMap;
+use rustc_hash::FxHashMap;
+use waybill_protocol::{Instant, Timestamp};
+
+use super::gate::Way;
+use super::place::Place;
+use crate::runtime::Tenant;
+
+/// A queue's wait is judged by so many of its tenants.
+const TENANTS_LOOKED_AT: usize = 8;
 
 #[derive(Default)]
-pub(crate) struct Line<K: Ord>(Rc<RefCell<State<K>>>);
+pub(super) struct Line {
+    /// None of these is empty.
+    queues: BTreeMap<Way, Queue>,
+    /// Only tenants with someone waiting are here.
+    tenants: FxHashMap<Tenant, Share>,
+    /// How many commands of each kind are waiting.
+    kinds: FxHashMap<u64, usize>,
+    /// It counts arrivals and admissions.
+    clock: u64,
+}
 
+/// Those that need one lane.
 #[derive(Default)]
-struct State<K> {
-    waiters: BTreeMap<(K, u64), Waiter>,
-    arrivals: u64,
-    /// How often `call` has run.
-    calls: u64,
-    wakes_ends: bool,
+struct Queue {
+    /// The tenant whose turn is next comes first. None has an empty map.
+    tenants: LinkedHashMap<Tenant, BTreeMap<Ticket, Waiter>>,
+    len: usize,
 }
 
-#[derive(Default)]
-struct Waiter {
-    waker: Option<Waker>,
-    /// The latest call that named it.
-    called_in: Option<u64>,
+struct Share {
+    waiting: usize,
+    /// When it last had a command admitted, or began to wait.
+    served_at: u64,
 }
 
-/// Dropping it leaves the line.
-pub(crate) struct Place<K: Ord> {
-    line: Rc<RefCell<State<K>>>,
-    rank: (K, u64),
+/// A rerun's age, if it is one, and when it arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(Option<Timestamp>, u64);
+
+pub(super) struct Waiter {
+    pub(super) tenant: Tenant,
+    pub(super) kind: u64,
+    pub(super) since: Instant,
+    pub(super) admit: oneshot::Sender<Place>,
 }
 
-/// Where a task is in its line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Position {
-    /// The latest `call` named it.
-    pub(crate) is_called: bool,
-    pub(crate) is_first: bool,
-    pub(crate) is_last: bool,
-}
-
-impl<K: Ord + Copy + Default> Line<K> {
-    /// Whenever a task leaves it, the first and the last that remain are woken.
-    pub(crate) fn served_at_both_ends() -> Self {
-        Self(Rc::new(RefCell::new(State { wakes_ends: true, ..State::default() })))
+impl Line {
+    pub(super) fn is_empty(&self) -> bool {
+        self.queues.is_empty()
     }
 
-    pub(crate) fn join(&self, key: K) -> Place<K> {
-        let mut state = self.0.borrow_mut();
-        state.arrivals += 1;
-        let rank = (key, state.arrivals);
-        state.waiters.insert(rank, Waiter::default());
-        Place { line: self.0.clone(), rank }
+    pub(super) fn has_waiter_for(&self, way: Way) -> bool {
+        self.queues.contains_key(&way)
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.0.borrow().waiters.len()
+    pub(super) fn has_waiter_of(&self, kind: u64) -> bool {
+        self.kinds.contains_key(&kind)
     }
 
-    /// Wakes the first `count`. Any others that were called before no longer are.
-    pub(crate) fn call(&self, count: usize) {
-        let State { waiters, calls, .. } = &mut *self.0.borrow_mut();
-        *calls += 1;
-        for waiter in waiters.values_mut().take(count) {
-            waiter.called_in = Some(*calls);
-            waiter.wake();
+    /// Gives each way that is waited for, and by how many.
+    pub(super) fn ways(&self) -> impl Iterator<Item = (Way, usize)> {
+        self.queues.iter().map(|(&way, queue)| (way, queue.len))
+    }
+
+    /// Gives when the oldest of the next few to be admitted arrived.
+    pub(super) fn waited_for_since(&self, way: Way) -> Option<Instant> {
+        let next = self.queues.get(&way)?.tenants.values().take(TENANTS_LOOKED_AT);
+        next.filter_map(|waiters| Some(waiters.values().next()?.since)).min()
+    }
+
+    /// A rerun gives its transaction's `age`.
+    pub(super) fn join(&mut self, way: Way, age: Option<Timestamp>, waiter: Waiter) -> Ticket {
+        self.clock += 1;
+        self.tenants.entry(waiter.tenant).or_insert(Share { waiting: 0, served_at: self.clock }).waiting += 1;
+        *self.kinds.entry(waiter.kind).or_default() += 1;
+        let (queue, ticket) = (self.queues.entry(way).or_default(), Ticket(age, self.clock));
+        queue.len += 1;
+        // `entry` would send the tenant to the back.
+        match queue.tenants.get_mut(&waiter.tenant) {
+            Some(waiters) => _ = waiters.insert(ticket, waiter),
+            None => _ = queue.tenants.insert(waiter.tenant, BTreeMap::from([(ticket, waiter)])),
         }
-    }
-}
-
-impl<K: Ord> Place<K> {
-    /// Tries `go` now, and again whenever the task is woken, until it gives something. The task keeps its place.
-    pub(crate) async fn wait<T>(&self, mut go: impl FnMut(Position) -> Option<T>) -> T {
-        poll_fn(|context| go(self.position(context.waker())).map_or(Poll::Pending, Poll::Ready)).await
+        ticket
     }
 
-    fn position(&self, waker: &Waker) -> Position {
-        let State { waiters, calls, .. } = &mut *self.line.borrow_mut();
-        let [is_first, is_last] = [waiters.keys().next(), waiters.keys().next_back()].map(|it| it == Some(&self.rank));
-        let waiter = waiters.get_mut(&self.rank).expect("a place stays in line until it is dropped");
-        waiter.waker = Some(waker.clone());
-        Position { is_called: waiter.called_in == Some(*calls), is_first, is_last }
+    /// Takes out the first whose way `has_room`.
+    pub(super) fn pop(&mut self, has_room: impl Fn(Way) -> bool) -> Option<(Way, Waiter)> {
+        let heads = self.queues.iter().filter(|(way, _)| has_room(**way)).filter_map(|(&way, queue)| {
+            let (&tenant, waiters) = queue.tenants.front()?;
+            Some((way, tenant, *waiters.keys().next()?))
+        });
+        let (way, tenant, ticket) =
+            heads.min_by_key(|(_, tenant, ticket)| (ticket.0.is_none(), self.tenants[tenant].served_at, *ticket))?;
+        self.clock += 1;
+        self.tenants.get_mut(&tenant)?.served_at = self.clock;
+        self.queues.get_mut(&way)?.tenants.to_back(&tenant);
+        Some((way, self.leave(way, tenant, ticket)?))
     }
-}
 
-impl<K: Ord> Drop for Place<K> {
-    fn drop(&mut self) {
-        let State { waiters, wakes_ends, .. } = &mut *self.line.borrow_mut();
-        assert!(waiters.remove(&self.rank).is_some(), "arrival {} has left its line twice", self.rank.1);
-        if *wakes_ends {
-            [waiters.values().next(), waiters.values().next_back()].into_iter().flatten().for_each(Waiter::wake);
+    /// Does nothing if it has been taken out already.
+    pub(super) fn leave(&mut self, way: Way, tenant: Tenant, ticket: Ticket) -> Option<Waiter> {
+        const COUNTED: &str = "each waiter is counted";
+        let queue = self.queues.get_mut(&way)?;
+        let waiters = queue.tenants.get_mut(&tenant)?;
+        let waiter = waiters.remove(&ticket)?;
+        if waiters.is_empty() {
+            queue.tenants.remove(&tenant);
         }
+        if is_last(&mut queue.len) {
+            self.queues.remove(&way);
+        }
+        if is_last(self.kinds.get_mut(&waiter.kind).expect(COUNTED)) {
+            self.kinds.remove(&waiter.kind);
+        }
+        if is_last(&mut self.tenants.get_mut(&tenant).expect(COUNTED).waiting) {
+            self.tenants.remove(&tenant);
+        }
+        Some(waiter)
     }
 }
 
-impl Waiter {
-    fn wake(&self) {
-        self.waker.iter().for_each(Waker::wake_by_ref);
-    }
+/// Takes one off the count, and says whether none is left.
+fn is_last(count: &mut usize) -> bool {
+    *count -= 1;
+    *count == 0
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::AtomicBool;
-    use std::sync::atomic::Ordering::SeqCst;
-    use std::task::Wake;
+    use waybill_protocol::GroupId;
 
     use super::*;
 
-    #[derive(Default)]
-    struct Woken(AtomicBool);
-
-    impl Wake for Woken {
-        fn wake(self: Arc<Self>) {
-            self.0.store(true, SeqCst);
-        }
+    /// A waiter is known by its kind.
+    fn join(line: &mut Line, way: Way, tenant: u64, age: Option<u32>, kind: u64) -> Ticket {
+        let waiter =
+            Waiter { tenant: Tenant::user(tenant), kind, since: Instant::default(), admit: oneshot::channel().0 };
+        line.join(way, age.map(|age| Timestamp::new(age, 0)), waiter)
     }
 
-    /// Also gives whether it has been woken since it was last looked at.
-    fn look((place, woken): &(Place<u8>, Arc<Woken>)) -> (Position, bool) {
-        (place.position(&woken.clone().into()), woken.0.swap(false, SeqCst))
-    }
-
-    fn join<const N: usize>(line: &Line<u8>, keys: [u8; N]) -> [(Place<u8>, Arc<Woken>); N] {
-        let tasks = keys.map(|key| (line.join(key), Arc::default()));
-        tasks.iter().for_each(|task| _ = look(task));
-        tasks
+    fn drain(line: &mut Line, has_room: impl Fn(Way) -> bool) -> Vec<u64> {
+        std::iter::from_fn(|| line.pop(&has_room)).map(|(_, waiter)| waiter.kind).collect()
     }
 
     #[test]
-    fn a_call_names_the_first_by_key_and_then_by_arrival_and_replaces_the_last() {
-        let line = Line::default();
-        let tasks = join(&line, [2, 1, 2]);
-        let called = || tasks.each_ref().map(look).map(|(position, is_woken)| (position.is_called, is_woken));
-        line.call(2);
-        assert_eq!(called(), [(true, true), (true, true), (false, false)]);
-        let [ahead] = join(&line, [0]);
-        assert!(!look(&ahead).0.is_called);
-        line.call(2);
-        assert_eq!(called(), [(false, false), (true, true), (false, false)]);
+    fn tenants_take_turns_however_long_one_has_been_waiting() {
+        let mut line = Line::default();
+        (0..6).for_each(|kind| _ = join(&mut line, Way::Any, 1, None, kind));
+        (0..2).for_each(|_| _ = line.pop(|_| true));
+        (10..13).for_each(|kind| _ = join(&mut line, Way::Any, 2, None, kind));
+        assert_eq!(drain(&mut line, |_| true), [2, 10, 3, 11, 4, 12, 5]);
+        assert!(line.is_empty() && line.tenants.is_empty() && line.kinds.is_empty());
     }
 
     #[test]
-    fn a_task_that_leaves_wakes_both_ends_if_the_line_is_served_there() {
-        for (line, wakes) in [(Line::served_at_both_ends(), true), (Line::default(), false)] {
-            let [first, rest @ ..] = join(&line, [0; 4]);
-            drop(first);
-            let seen = rest.each_ref().map(look).map(|(it, is_woken)| (it.is_first, it.is_last, is_woken));
-            assert_eq!((line.len(), seen), (3, [(true, false, wakes), (false, false, false), (false, true, wakes)]));
+    fn tenants_with_one_command_at_a_time_do_not_starve_one_with_many_however_those_are_spread() {
+        let mut line = Line::default();
+        (0..100).for_each(|kind| _ = join(&mut line, Way::Group(GroupId(kind as u32 % 5)), 0, None, kind));
+        (1..=3).for_each(|tenant| _ = join(&mut line, Way::Any, tenant, None, 1000 + tenant));
+        let mut of_the_busy = Vec::new();
+        for _ in 0..40 {
+            match line.pop(|_| true).unwrap().1.kind {
+                kind @ 1000.. => _ = join(&mut line, Way::Any, kind - 1000, None, kind),
+                kind => of_the_busy.push(kind),
+            }
         }
+        assert_eq!(of_the_busy, Vec::from_iter(0..10));
+    }
+
+    #[test]
+    fn reruns_go_first_and_a_full_lane_holds_up_no_other() {
+        let (mut line, full) = (Line::default(), Way::Group(GroupId(0)));
+        let rerun = Way::Hotspot(super::super::Hotspot { group: GroupId(1), document: 7 });
+        join(&mut line, full, 1, None, 0);
+        join(&mut line, Way::Any, 1, None, 1);
+        let cancelled = join(&mut line, Way::Any, 1, None, 2);
+        join(&mut line, Way::Group(GroupId(1)), 1, None, 3);
+        join(&mut line, rerun, 1, Some(9), 4);
+        join(&mut line, rerun, 1, Some(8), 5);
+        line.leave(Way::Any, Tenant::user(1), cancelled);
+        assert_eq!(drain(&mut line, |way| way != full), [5, 4, 1, 3]);
+        assert_eq!(drain(&mut line, |_| true), [0]);
     }
 }

@@ -1,15 +1,32 @@
-//! Who waits in a router under load, and in what order. `Request::demand` says which requests may be made to wait.
+//! The *gate*: the one place where work waits under load, before it holds or claims anything. No answer rests on it.
 //!
-//! | Where | Who waits | Until |
+//! A new command takes a `Place`, and a transaction keeps its place until it ends. Places come from *lanes*:
+//!
+//! | Lane | Who passes through it | It is limited while |
 //! |---|---|---|
-//! | `starts` | A command that continues no transaction | Its thread's next turn has room |
-//! | `transaction::retry_limiter` | The rerun of a transaction that was crowded out | It is at an end of its `Line`, and gets a pass |
-//! | `windows` | A command's first request to a group, while it holds no lock | The group's primary has room, and its `Line` calls it |
+//! | The thread's | Every new read and write | The thread's turns are long, or requests to most groups are slow in transit |
+//! | A group's | Those that are expected to use that group | Its primary has a standing queue, or requests to it alone are slow in transit |
+//! | A document's | Reruns of transactions that lost a conflict over it | There are any such reruns |
+//!
+//! A healthy cluster limits no lane, and nobody waits. Otherwise each limit follows the delay that caused it, so that
+//! what has been admitted meets only short queues.
+//!
+//! Invariant: the line always moves. Every lane has a few places, and each place comes back after a fixed time, whatever its holder is
+//! waiting for. Only a command that holds nothing joins the line, so the gate is in no deadlock.
 
+mod delays;
+mod enter;
+mod gate;
+mod itineraries;
+mod lane;
 mod line;
-mod starts;
-mod windows;
+mod place;
+mod status;
+mod trial;
 
-pub(crate) use self::line::Line;
-pub use self::starts::Admission;
-pub(super) use self::windows::Windows;
+pub(crate) use self::enter::{Entrant, Rerun};
+pub(super) use self::gate::Gate;
+pub(crate) use self::gate::Hotspot;
+pub use self::place::Place;
+pub(super) use self::status::Board;
+pub use self::status::{Bottleneck, GateStatus, LineStatus};

@@ -1,7 +1,6 @@
 //! The requests in flight, indexed so that a node's message costs no more than the requests that it is about.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Included};
 
 use rustc_hash::FxHashMap;
 use waybill_protocol::{Attempt, GroupId, Request, RequestId, RouterMessage, Term};
@@ -82,10 +81,6 @@ impl Flights {
     pub(super) fn unanswered_by(&self, group: GroupId) -> Vec<RequestId> {
         let sent = self.by_group.range((group, FIRST)..=(group, LAST)).map(|&(_, id)| id);
         sent.filter(|id| self.by_id[id].is_unanswered()).collect()
-    }
-
-    pub(super) fn after(&self, group: GroupId, id: RequestId) -> impl Iterator<Item = &Flight> {
-        self.by_group.range((Excluded((group, id)), Included((group, LAST)))).map(|(_, id)| &*self.by_id[id])
     }
 
     pub(super) fn first_write_of(&self, attempt: Attempt) -> Option<RequestId> {

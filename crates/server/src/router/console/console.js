@@ -56,7 +56,7 @@ async function refreshDay() {
   setTimeout(refreshDay, (day ? 5 : 1) * PERIOD_MS);
 }
 
-function render({ cluster: name, router, version, user, seconds, groups, certificate_expiry_unix_s }, now) {
+function render({ cluster: name, router, version, user, seconds, groups, lines, certificate_expiry_unix_s }, now) {
   cluster = name;
   noteRates(groups, now);
   noteEvents(groups, now);
@@ -82,6 +82,7 @@ function render({ cluster: name, router, version, user, seconds, groups, certifi
   show(byId("nodes"), nodes(groups, now));
   Object.assign(byId("certificates"), certificates(groups, certificate_expiry_unix_s, now));
   show(byId("hot"), panels.hotDocuments(groups));
+  show(byId("lines"), panels.lines(lines, groups));
   show(byId("work"), panels.work(groups, balancer?.moves, balancer?.outOfPlace));
   show(byId("events"), panels.events([...events.values()], now));
 }

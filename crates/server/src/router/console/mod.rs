@@ -12,7 +12,7 @@ use std::time::Duration;
 use bson::raw::cstr;
 use bson::{Binary, Document, RawDocumentBuf, Uuid, rawdoc};
 use serde_json::{Value, json};
-use waybill_router::Account;
+use waybill_router::{Account, Router};
 
 pub(super) use login::Logins;
 
@@ -51,6 +51,7 @@ pub(super) struct Console {
     /// Where drivers connect, and where this is served.
     pub listen: SocketAddr,
     pub http: SocketAddr,
+    pub router: Router,
     pub worker: Mailbox<Mail>,
     pub traffic: Arc<Traffic>,
     pub history: Arc<History>,
@@ -124,6 +125,7 @@ impl Console {
                 "certificate_expiry_unix_s": self.control.certificate_expiry_unix_s(),
                 "seconds": self.traffic.history(),
                 "groups": status.get("groups"),
+                "lines": super::gate::to_json(&self.router.gate_status()),
             })
         })
     }

@@ -88,6 +88,24 @@ function parties(some, total) {
   return html("td", {}, total ? lines : quiet("–"), total > shown.length && quiet(`and ${total - shown.length} more`));
 }
 
+// The router knows only the group of a contended document. That group's primary says which has the longest queue.
+export function lines(all, groups) {
+  const items = all.toSorted((a, b) => b.waiting - a.waiting).map(({ cause, group, waiting, wait_ms }) => {
+    const owner = groups.find(({ name }) => name === group);
+    const hot = cause === "document" && owner && primaryOf(owner)?.hot?.[0];
+    const why = {
+      router: "This router is full",
+      network: "The network is slow",
+      group: `Group ${group} is full`,
+      document: `Reruns, over a document in ${group}`,
+    }[cause];
+    return html("li", {},
+      html("div", { class: "row" }, html("b", {}, why), quiet(`${count(waiting)}, for ${duration(wait_ms)}`)),
+      hot && quiet(`Its hottest is ${hot.namespace}, _id ${hot.id}`));
+  });
+  return items.length ? [html("ul", {}, items)] : empty("Nothing is being held back.");
+}
+
 export function work(groups, moves, outOfPlace) {
   const item = (title, side, fraction, detail, secondsLeft) => html("li", {},
     html("div", { class: "row" }, html("b", {}, title), quiet(side)),

@@ -1,0 +1,110 @@
+//! The delays that show overload: this thread's turns, each primary's queue, and the time that requests spend in transit.
+//!
+//! None of them includes a wait for a lock, a sync or a client, so those never look like load. Each is the least of several
+//! readings, so a queue counts only if it stands. Transit is judged against the least that its path has shown, so distance does not count either.
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, Term};
+
+use super::lane::Load;
+use super::trial;
+
+/// A thread with more time to spare than this is not full, however long its turns are.
+const BUSY: f64 = 0.95;
+const READINGS_MIN: u32 = 3;
+/// After this long, fewer readings will do.
+const READING_TIME_MAX: Duration = Duration::from_millis(50);
+/// A group that has given no reading for this long is taken to be idle.
+const MEMORY: Duration = Duration::from_millis(500);
+
+fn target(milliseconds: f64) -> Duration {
+    Duration::from_secs_f64(milliseconds / 1e3)
+}
+
+/// The turns of one thread since they were last judged.
+#[derive(Default)]
+pub(super) struct Turns {
+    seconds: f64,
+    squares: f64,
+    /// The pressure of the span before. One long turn may be only a costly command, or a wait for a core.
+    earlier: f64,
+}
+
+/// The way to one primary, and the queue at its end.
+pub(super) struct Path {
+    term: Term,
+    /// The least transit that the path has shown, or that has been put down to it.
+    base: Duration,
+    /// The least of the readings that have not been judged, their number, and when the first came.
+    pending: Option<(Reading, u32, Instant)>,
+    latest: (Reading, Instant),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reading {
+    /// A request's round trip, less the time for which its primary had it.
+    pub(super) transit: Duration,
+    pub(super) backlog: Duration,
+}
+
+impl Turns {
+    pub(super) fn note(&mut self, turn: Duration) {
+        self.seconds += turn.as_secs_f64();
+        self.squares += turn.as_secs_f64().powi(2);
+    }
+
+    /// Also returns the length of the turn that an arrival would have met on average, and begins afresh.
+    pub(super) fn judge(&mut self, span: Duration) -> (Load, Duration) {
+        let Self { seconds, squares, earlier } = *self;
+        let turn = Duration::from_secs_f64(if seconds > 0.0 { squares / seconds } else { 0.0 });
+        let (lateness, busy) = (turn.div_duration_f64(target(*trial::TURN_MS)), seconds / span.as_secs_f64());
+        let pressure = if busy >= BUSY { lateness } else { lateness.min(busy) };
+        *self = Self { earlier: pressure, ..Self::default() };
+        (Load { pressure: pressure.min(earlier.max(1.0)), lag: 4 * turn }, turn)
+    }
+}
+
+impl Path {
+    pub(super) fn new(term: Term, now: Instant) -> Self {
+        Self { term, base: Duration::MAX, pending: None, latest: (Reading::default(), now) }
+    }
+
+    pub(super) fn term(&self) -> Term {
+        self.term
+    }
+
+    pub(super) fn note(&mut self, reading: Reading, now: Instant) {
+        self.base = self.base.min(reading.transit);
+        let (least, count, _) = self.pending.get_or_insert((reading, 0, now));
+        *least = Reading { transit: least.transit.min(reading.transit), backlog: least.backlog.min(reading.backlog) };
+        *count += 1;
+    }
+
+    pub(super) fn judge(&mut self, now: Instant) {
+        match self.pending.take_if(|(_, count, since)| *count >= READINGS_MIN || now - *since >= READING_TIME_MAX) {
+            Some((least, ..)) => self.latest = (least, now),
+            None if now - self.latest.1 >= MEMORY => self.latest.0 = Reading::default(),
+            None => {}
+        }
+    }
+
+    pub(super) fn backlog_pressure(&self) -> f64 {
+        self.latest.0.backlog.div_duration_f64(target(*trial::BACKLOG_MS))
+    }
+
+    /// A request and its reply each wait for up to one `turn` of this thread, which is not the path's doing.
+    pub(super) fn transit_pressure(&self, turn: Duration) -> f64 {
+        let excess = self.latest.0.transit.saturating_sub(self.base.saturating_add(2 * turn));
+        excess.div_duration_f64(target(*trial::TRANSIT_MS).max(self.base))
+    }
+
+    pub(super) fn lag(&self) -> Duration {
+        2 * (self.latest.0.transit + self.latest.0.backlog)
+    }
+
+    /// Holding work back has not shortened the transit, so the path itself has become longer.
+    pub(super) fn accept_transit(&mut self) {
+        self.base = self.base.max(self.latest.0.transit);
+    }
+}

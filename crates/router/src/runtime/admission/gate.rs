@@ -1,0 +1,311 @@
+//! One thread's lanes and its line: who is let in, and when a lane is limited.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waybill_protocol::{GroupId, Instant, Term};
+
+use super::delays::{Path, Reading, Turns};
+use super::itineraries::Itineraries;
+use super::lane::{Lane, Load};
+use super::line::Line;
+use super::place::Place;
+use super::status::{Board, Bottleneck, LineStatus};
+use super::trial;
+use crate::runtime::links::Links;
+
+/// Limits are reviewed this often.
+const TICK: Duration = Duration::from_millis(10);
+/// No thread can wake another, so one with a line looks this often for places that others have given back.
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+const PLACE_LIFETIME: Duration = Duration::from_millis(200);
+/// It is longer, since a rerun counts while it waits for its lock.
+const RERUN_LIFETIME: Duration = Duration::from_millis(500);
+
+/// It is small because every thread of every router has as many.
+const GROUP_FLOOR: usize = 2;
+/// With fewer requests out to a group, this thread is not what slows them.
+const SLOW_REQUESTS_MIN: usize = 8;
+const HOTSPOT_FLOOR: usize = 4;
+/// These places are for kinds of command that have nobody in line, so that a crowd does not hold up the few who are unlike it.
+const RESERVE: usize = 4;
+
+pub(in crate::runtime) struct Gate {
+    thread: u64,
+    own: Lane,
+    /// Why `own` was last cut.
+    own_bottleneck: Bottleneck,
+    reserve: Lane,
+    /// Only those that are limited are here.
+    lanes: BTreeMap<Way, Lane>,
+    pub(super) line: Line,
+    pub(super) itineraries: Itineraries,
+    turns: Turns,
+    paths: BTreeMap<GroupId, Path>,
+    /// How many have been admitted for the present turn.
+    admitted: usize,
+    reviewed_at: Instant,
+    has_posted_lines: bool,
+    /// For `trial::PROBE`: admissions since when, the last rate, and the direction of the last step.
+    probe: (usize, Instant, f64, f64),
+}
+
+/// The lane that a command needs besides its thread's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Way {
+    Any,
+    Group(GroupId),
+    Hotspot(Hotspot),
+}
+
+/// A document that a transaction may have lost a conflict over, by a hash of how its statement named it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Hotspot {
+    pub(crate) group: GroupId,
+    pub(crate) document: u64,
+}
+
+impl Gate {
+    pub(in crate::runtime) fn new(thread: u64, now: Instant) -> Self {
+        Self {
+            thread,
+            own: Lane::new(*trial::THREAD_FLOOR as usize, PLACE_LIFETIME),
+            own_bottleneck: Bottleneck::Router,
+            reserve: Lane::new(RESERVE, PLACE_LIFETIME).limited_to(RESERVE, now),
+            lanes: BTreeMap::new(),
+            line: Line::default(),
+            itineraries: Itineraries::default(),
+            turns: Turns::default(),
+            paths: BTreeMap::new(),
+            admitted: 0,
+            reviewed_at: now,
+            has_posted_lines: false,
+            probe: (0, now, 0.0, 0.8),
+        }
+    }
+
+    /// If so, it does not matter where a command is going.
+    pub(super) fn is_open(&self) -> bool {
+        self.line.is_empty() && self.has_own_room() && self.limited_groups().next().is_none()
+    }
+
+    /// A command waits for one group at most: the most wanted of the limited ones that it may use. If it needs just one, it is filed
+    /// under that even so, in case that becomes limited while it waits.
+    pub(super) fn way_to(&self, groups: &[GroupId], transaction_kind: Option<u64>) -> Way {
+        let is_likely = |group| transaction_kind.is_some_and(|kind| self.itineraries.is_likely(kind, group));
+        let limited =
+            self.limited_groups().filter(|&group| groups.contains(&group) || is_likely(group)).map(Way::Group);
+        let rank =
+            |way: &Way| (self.line.waited_for_since(*way).unwrap_or(Instant(Duration::MAX)), self.has_room(*way));
+        limited.min_by_key(rank).unwrap_or(if let [group] = *groups { Way::Group(group) } else { Way::Any })
+    }
+
+    pub(super) fn way_for_rerun(&mut self, mut hotspot: Hotspot, now: Instant) -> Way {
+        if *trial::RERUNS == 0.0 {
+            return Way::Any;
+        } else if *trial::RERUNS == 1.0 {
+            hotspot = Hotspot { group: GroupId(0), document: 0 };
+        }
+        let new = || Lane::new(HOTSPOT_FLOOR, RERUN_LIFETIME).limited_to(HOTSPOT_FLOOR, now);
+        self.lanes.entry(Way::Hotspot(hotspot)).or_insert_with(new);
+        Way::Hotspot(hotspot)
+    }
+
+    /// Gives a place if that overtakes nobody, or if the command may have one of the reserve.
+    pub(super) fn try_enter(&mut self, way: Way, kind: u64, now: Instant) -> Option<Place> {
+        let is_rerun = matches!(way, Way::Hotspot(_));
+        let is_behind = |(other, ..): (Way, _)| other == way || !is_rerun && self.has_room(other);
+        if self.has_own_room() && self.has_room(way) && !self.line.ways().any(is_behind) {
+            return Some(self.issue(way, kind, now));
+        }
+        (!is_rerun && self.reserve.has_room() && !self.line.has_waiter_of(kind)).then(|| {
+            let mut place = Place::default();
+            place.slots.push(self.reserve.take(now));
+            place.kind = kind;
+            place
+        })
+    }
+
+    pub(super) fn bottleneck(&self, way: Way) -> Bottleneck {
+        match way {
+            Way::Group(group) if self.lanes.contains_key(&way) => Bottleneck::Group(group),
+            Way::Hotspot(hotspot) => Bottleneck::Document(hotspot.group),
+            _ => self.own_bottleneck,
+        }
+    }
+
+    pub(in crate::runtime) fn note_turn(&mut self, turn: Duration) {
+        self.turns.note(turn);
+    }
+
+    pub(in crate::runtime) fn note_timing(
+        &mut self,
+        group: GroupId,
+        term: Term,
+        transit: Duration,
+        backlog: Duration,
+        now: Instant,
+    ) {
+        let path = self.paths.entry(group).or_insert_with(|| Path::new(term, now));
+        if path.term() != term {
+            *path = Path::new(term, now);
+        }
+        path.note(Reading { transit, backlog }, now);
+    }
+
+    /// Comes before a turn's tasks run.
+    pub(in crate::runtime) fn begin_turn(&mut self, now: Instant, links: &Links, board: &Board) {
+        [&mut self.own, &mut self.reserve]
+            .into_iter()
+            .chain(self.lanes.values_mut())
+            .for_each(|lane| lane.reclaim(now));
+        if now - self.reviewed_at >= TICK {
+            self.review(now, links);
+            self.post_lines(now, board);
+        }
+    }
+
+    /// Those whom this admits start in the next turn, so that the requests of work which has begun leave first.
+    pub(in crate::runtime) fn end_turn(&mut self, now: Instant) {
+        self.admitted = 0;
+        while self.has_own_room()
+            && let Some((way, waiter)) = self.line.pop(|way| self.lanes.get(&way).is_none_or(Lane::has_room))
+        {
+            _ = waiter.admit.send(self.issue(way, waiter.kind, now));
+        }
+    }
+
+    pub(in crate::runtime) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        (!self.line.is_empty()).then_some(now + LOOK_AGAIN)
+    }
+
+    /// A rush is spread over several turns, so that the delays which it causes are seen before all of it is in.
+    fn has_own_room(&self) -> bool {
+        self.own.has_room() && self.admitted < *trial::RUSH as usize
+    }
+
+    fn has_room(&self, way: Way) -> bool {
+        self.lanes.get(&way).is_none_or(Lane::has_room)
+    }
+
+    fn limited_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.lanes.keys().map_while(|way| if let Way::Group(group) = way { Some(*group) } else { None })
+    }
+
+    fn issue(&mut self, way: Way, kind: u64, now: Instant) -> Place {
+        let mut place = Place::default();
+        place.kind = kind;
+        place.slots.push(self.own.take(now));
+        self.admitted += 1;
+        self.probe.0 += 1;
+        match (way, self.lanes.get_mut(&way).map(|lane| lane.take(now))) {
+            (Way::Hotspot(_), slot) => place.rerun = slot,
+            (_, slot) => place.slots.extend(slot),
+        }
+        place
+    }
+
+    fn review(&mut self, now: Instant, links: &Links) {
+        let (of_turns, turn) = self.turns.judge(now - std::mem::replace(&mut self.reviewed_at, now));
+        // Without a primary, requests wait as any others do, where they can find that their routes are stale.
+        self.paths.retain(|&group, path| links.serving_term(group) == Some(path.term()));
+        self.paths.values_mut().for_each(|path| path.judge(now));
+        let of_network = self.network_load(turn, links.group_count());
+        if *trial::TRACE > 0.0 && (self.own.limit().is_some() || !self.lanes.is_empty()) {
+            let lanes = self.lanes.iter().map(|(way, lane)| (way, lane.in_use(), lane.limit()));
+            let paths =
+                self.paths.values().map(|it| format!("{:.1}/{:.1}", it.backlog_pressure(), it.transit_pressure(turn)));
+            tracing::info!(
+                "GATE {} own {}/{:?} turn {turn:?} p {:.2} net {:.2} line {} lanes {:?} paths {:?}",
+                self.thread,
+                self.own.in_use(),
+                self.own.limit(),
+                of_turns.pressure,
+                of_network.pressure,
+                self.line.ways().map(|it| it.1).sum::<usize>(),
+                Vec::from_iter(lanes),
+                Vec::from_iter(paths),
+            );
+        }
+        self.review_own_lane(of_turns, of_network, turn, now);
+        self.review_groups(of_network, turn, now, links);
+        for (&way, lane) in self.lanes.iter_mut().filter(|(way, _)| matches!(way, Way::Hotspot(_))) {
+            lane.follow_reruns(self.line.has_waiter_for(way), now);
+        }
+        self.lanes.retain(|way, lane| match way {
+            Way::Group(group) if !self.paths.contains_key(group) => false,
+            // Reruns that need the group which is electing would hold up those that do not.
+            Way::Hotspot(_) if links.any_troubled() => false,
+            _ => lane.limit().is_some(),
+        });
+    }
+
+    /// It is the load that the paths to more than half of the groups have reached.
+    fn network_load(&self, turn: Duration, groups: usize) -> Load {
+        let loads = self.paths.values().map(|path| Load { pressure: path.transit_pressure(turn), lag: path.lag() });
+        let mut loads = Vec::from_iter(loads.filter(|load| load.pressure > 0.0));
+        loads.sort_by(|a, b| b.pressure.total_cmp(&a.pressure));
+        loads.get(groups / 2).copied().unwrap_or_default()
+    }
+
+    fn review_own_lane(&mut self, of_turns: Load, of_network: Load, turn: Duration, now: Instant) {
+        if *trial::FIXED > 0.0 {
+            return self.own.impose(*trial::FIXED as usize, now);
+        } else if *trial::PROBE > 0.0 {
+            let (admitted, since, last_rate, step) = self.probe;
+            if now - since >= Duration::from_millis(200) {
+                let rate = admitted as f64 / (now - since).as_secs_f64();
+                let has_paid = if step > 1.0 { rate > 1.03 * last_rate } else { rate > 0.97 * last_rate };
+                let step = if has_paid { step } else { 1.0 / step };
+                let places = self.own.limit().unwrap_or(512) as f64 * if self.line.is_empty() { 1.0 } else { step };
+                self.own.impose(places as usize, now);
+                self.probe = (0, now, rate, step);
+            }
+            return;
+        }
+        let is_network = of_network.pressure > of_turns.pressure;
+        let load = if is_network { of_network } else { of_turns };
+        if load.pressure > 1.0 {
+            if is_network && self.own.has_cut_all_it_can(now) {
+                self.paths.values_mut().filter(|path| path.transit_pressure(turn) > 1.0).for_each(Path::accept_transit);
+                return self.own.lift();
+            }
+            self.own_bottleneck = if is_network { Bottleneck::Network } else { Bottleneck::Router };
+            if self.own.limit().is_none() && self.own.in_use() >= 2 * *trial::THREAD_FLOOR as usize {
+                self.own.impose(self.own.in_use(), now);
+            }
+        }
+        let is_waited_for = !self.own.has_room() && self.line.ways().any(|(way, ..)| self.has_room(way));
+        self.own.follow(load, is_waited_for, now);
+    }
+
+    fn review_groups(&mut self, of_network: Load, turn: Duration, now: Instant, links: &Links) {
+        for (&group, path) in &mut self.paths {
+            let (way, of_backlog) = (Way::Group(group), path.backlog_pressure());
+            let of_transit = path.transit_pressure(turn) - of_network.pressure;
+            let load = Load { pressure: of_backlog + of_transit.max(0.0), lag: path.lag() };
+            if load.pressure > 1.0 && !self.lanes.contains_key(&way) {
+                let running = links.running_statements(group);
+                if of_backlog > 1.0 || running >= SLOW_REQUESTS_MIN {
+                    self.lanes.insert(way, Lane::new(GROUP_FLOOR, PLACE_LIFETIME).limited_to(running, now));
+                }
+            }
+            let Some(lane) = self.lanes.get_mut(&way) else { continue };
+            if of_transit > 1.0 && of_backlog <= 1.0 && lane.has_cut_all_it_can(now) {
+                path.accept_transit();
+                lane.lift();
+            }
+            lane.follow(load, self.line.has_waiter_for(way) && !lane.has_room(), now);
+        }
+    }
+
+    fn post_lines(&mut self, now: Instant, board: &Board) {
+        if std::mem::replace(&mut self.has_posted_lines, !self.line.is_empty()) || self.has_posted_lines {
+            let describe = |(way, waiting)| {
+                let wait = now - self.line.waited_for_since(way).unwrap_or(now);
+                (self.bottleneck(way), LineStatus { waiting: waiting as u64, wait })
+            };
+            board.post(self.thread, self.line.ways().map(describe).collect());
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A lane's places, and the rules for how many it has. journal/decisions/the-gate.md compares these rules with others.
+//!
+//! Invariant: a limit is never below its lane's floor, and no slot counts for longer than its lane's lifetime.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waybill_protocol::Instant;
+
+use super::place::{Slot, Tally};
+
+/// A limit grows once its places have all been reused, or after this long if their holders are slow.
+const GROW_AFTER: Duration = Duration::from_millis(50);
+/// A limit that nobody has waited for in this long is lifted.
+const LIFT_AFTER: Duration = Duration::from_secs(1);
+/// Below this pressure, a limit is far too low, and each step of its growth doubles the last.
+const SLACK: f64 = 0.5;
+const DOUBLINGS_MAX: u32 = 10;
+const RERUNS_MAX: f64 = 1024.0;
+
+pub(super) struct Lane {
+    floor: f64,
+    lifetime: Duration,
+    tally: Arc<Tally>,
+    /// Each is listed with when it was taken, oldest first.
+    slots: VecDeque<(Instant, Arc<Slot>)>,
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    places: f64,
+    /// When it was last set, and how many slots have been taken since.
+    changed: (Instant, usize),
+    /// Until then, delays are those of work that was admitted before the last cut.
+    next_cut: Instant,
+    /// How many steps of growth in a row have met slack.
+    doublings: u32,
+    /// When somebody last waited for it, or it was last cut.
+    needed_at: Instant,
+}
+
+/// How late some resource is.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    /// The delay, as a multiple of its target.
+    pub(super) pressure: f64,
+    /// How long a change of the limit takes to show.
+    pub(super) lag: Duration,
+}
+
+impl Lane {
+    pub(super) fn new(floor: usize, lifetime: Duration) -> Self {
+        assert!(floor > 0, "a lane without places would never move");
+        Self { floor: floor as f64, lifetime, tally: Arc::default(), slots: VecDeque::new(), limit: None }
+    }
+
+    pub(super) fn limited_to(mut self, places: usize, now: Instant) -> Self {
+        self.impose(places, now);
+        self
+    }
+
+    pub(super) fn impose(&mut self, places: usize, now: Instant) {
+        let places = self.floor.max(places as f64);
+        self.limit = Some(Limit { places, changed: (now, 0), next_cut: now, doublings: 0, needed_at: now });
+    }
+
+    pub(super) fn lift(&mut self) {
+        self.limit = None;
+    }
+
+    pub(super) fn limit(&self) -> Option<usize> {
+        self.limit.as_ref().map(|limit| limit.places as usize)
+    }
+
+    pub(super) fn in_use(&self) -> usize {
+        self.tally.in_use()
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.limit().is_none_or(|places| self.in_use() < places)
+    }
+
+    pub(super) fn take(&mut self, now: Instant) -> Arc<Slot> {
+        let slot = Slot::take(&self.tally);
+        self.slots.push_back((now, slot.clone()));
+        self.limit.iter_mut().for_each(|limit| limit.changed.1 += 1);
+        slot
+    }
+
+    /// An idle client, a long scan or a silent group thus keeps nobody out for long.
+    pub(super) fn reclaim(&mut self, now: Instant) {
+        while let Some((_, slot)) =
+            self.slots.pop_front_if(|(at, slot)| !slot.is_counted() || now - *at >= self.lifetime)
+        {
+            slot.give_back();
+        }
+    }
+
+    /// Whether it has had its fewest places for long enough that any queue of its making would have drained.
+    pub(super) fn has_cut_all_it_can(&self, now: Instant) -> bool {
+        self.limit.as_ref().is_some_and(|limit| limit.places <= self.floor && now >= limit.next_cut)
+    }
+
+    /// The limit is divided by the root of the pressure, and grows by half of its own root. Large limits thus lose more and gain less, in
+    /// proportion, than small ones, so the threads of all routers tend to equal shares.
+    pub(super) fn follow(&mut self, load: Load, is_waited_for: bool, now: Instant) {
+        let Some(limit) = &mut self.limit else { return };
+        if is_waited_for {
+            limit.needed_at = now;
+        }
+        let (changed_at, taken) = limit.changed;
+        let places = if load.pressure > 1.0 {
+            if now < limit.next_cut {
+                return;
+            }
+            (limit.next_cut, limit.needed_at, limit.doublings) = (now + load.lag, now, 0);
+            let used =
+                if is_waited_for { limit.places } else { limit.places.min(taken.max(self.tally.in_use()) as f64) };
+            used / load.pressure.sqrt()
+        } else if is_waited_for && (taken as f64 >= limit.places || now - changed_at >= GROW_AFTER.max(load.lag)) {
+            let step = limit.places.sqrt() / 2.0 * f64::from(1 << limit.doublings);
+            limit.doublings = if load.pressure < SLACK { DOUBLINGS_MAX.min(limit.doublings + 1) } else { 0 };
+            limit.places + step.min(limit.places)
+        } else {
+            self.limit.take_if(|limit| now - limit.needed_at >= LIFT_AFTER);
+            return;
+        };
+        (limit.places, limit.changed) = (places.max(self.floor), (now, 0));
+    }
+
+    /// This is for a document's lane. Each rerun that commits while others wait makes room for one more, and each that aborts takes an eighth of the room back.
+    pub(super) fn follow_reruns(&mut self, is_waited_for: bool, now: Instant) {
+        let (committed, aborted) = self.tally.take_outcomes();
+        let Some(limit) = &mut self.limit else { return };
+        let grown = limit.places + if is_waited_for { committed as f64 } else { 0.0 };
+        limit.places = (0..aborted).fold(grown, |places, _| places * 0.875).clamp(self.floor, RERUNS_MAX);
+        if is_waited_for || self.tally.in_use() > 0 {
+            limit.needed_at = now;
+        }
+        self.limit.take_if(|limit| now - limit.needed_at >= LIFT_AFTER);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(10);
+
+    /// Lanes with endless lines share a server that has a queue once `pipe` commands are under way, and that reaches its target delay with `queue` more.
+    fn settle(lanes: &mut [Lane], pipe: f64, queue: f64) -> Vec<f64> {
+        let mut now = Instant::default();
+        let mut totals = Vec::new();
+        for _ in 0..600 {
+            now = now + TICK;
+            let total: usize = lanes.iter().filter_map(Lane::limit).sum();
+            let load = Load { pressure: (total as f64 - pipe).max(0.0) / queue, lag: 2 * TICK };
+            for lane in lanes.iter_mut() {
+                (0..lane.limit().unwrap() / 2 + 1).for_each(|_| lane.take(now).give_back());
+                lane.reclaim(now);
+                lane.follow(load, true, now);
+            }
+            totals.push(total as f64);
+        }
+        totals.split_off(300)
+    }
+
+    fn lane(places: usize) -> Lane {
+        Lane::new(2, Duration::from_secs(1)).limited_to(places, Instant::default())
+    }
+
+    #[test]
+    fn a_limit_keeps_its_server_busy_and_its_queue_short_from_any_start() {
+        for start in [2, 100_000] {
+            let totals = settle(&mut [lane(start)], 100.0, 100.0);
+            assert!(totals.iter().all(|total| (100.0..300.0).contains(total)), "from {start}: {totals:?}");
+        }
+    }
+
+    #[test]
+    fn lanes_that_share_a_server_come_to_equal_shares() {
+        let mut lanes = [lane(2), lane(400)];
+        settle(&mut lanes, 100.0, 100.0);
+        let [small, large] = lanes.map(|lane| lane.limit().unwrap());
+        assert!(4 * large <= 5 * small, "{small} and {large}");
+    }
+
+    #[test]
+    fn a_slot_lapses_and_a_limit_that_nobody_waits_for_is_lifted() {
+        let (mut lane, start) = (lane(2), Instant::default());
+        let slots = [lane.take(start), lane.take(start + TICK)];
+        lane.reclaim(start + TICK);
+        assert!(!lane.has_room());
+        lane.reclaim(start + Duration::from_secs(1));
+        assert!(lane.has_room());
+        slots.iter().for_each(|slot| slot.give_back());
+        assert_eq!(lane.in_use(), 0);
+        lane.follow(Load::default(), false, start + LIFT_AFTER);
+        assert_eq!(lane.limit(), None);
+    }
+}

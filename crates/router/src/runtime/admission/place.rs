@@ -1,0 +1,86 @@
+//! What admitted work holds. A transaction carries it from thread to thread, so the counts are atomic.
+//!
+//! Invariant: each slot is counted until it is first given back, and never after.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use smallvec::SmallVec;
+
+/// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
+#[derive(Default)]
+pub struct Place {
+    /// They are in the thread's lane, and perhaps in a group's.
+    pub(super) slots: SmallVec<[Arc<Slot>; 2]>,
+    /// A rerun has this one in its document's lane.
+    pub(super) rerun: Option<Arc<Slot>>,
+    /// It is that of the command which took the place.
+    pub(super) kind: u64,
+}
+
+/// One lane's part of a place.
+pub(super) struct Slot {
+    tally: Arc<Tally>,
+    is_counted: AtomicBool,
+}
+
+/// What a lane's slots tell it.
+#[derive(Default)]
+pub(super) struct Tally {
+    in_use: AtomicUsize,
+    committed: AtomicUsize,
+    aborted: AtomicUsize,
+}
+
+impl Place {
+    /// Its holder is waiting for a lock or an election, and so loads nothing. A rerun still counts against its document.
+    pub(crate) fn stand_aside(&self) {
+        if *super::trial::LENDS > 0.0 {
+            self.slots.iter().for_each(|slot| slot.give_back());
+        }
+    }
+
+    pub(crate) fn end_in_commit(mut self) {
+        if let Some(slot) = self.rerun.take() {
+            slot.tally.committed.fetch_add(1, Relaxed);
+            slot.give_back();
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.rerun.iter().for_each(|slot| _ = slot.tally.aborted.fetch_add(1, Relaxed));
+        self.slots.iter().chain(&self.rerun).for_each(|slot| slot.give_back());
+    }
+}
+
+impl Slot {
+    pub(super) fn take(tally: &Arc<Tally>) -> Arc<Self> {
+        tally.in_use.fetch_add(1, Relaxed);
+        Arc::new(Self { tally: tally.clone(), is_counted: AtomicBool::new(true) })
+    }
+
+    pub(super) fn is_counted(&self) -> bool {
+        self.is_counted.load(Relaxed)
+    }
+
+    pub(super) fn give_back(&self) {
+        if self.is_counted.swap(false, Relaxed) {
+            let before = self.tally.in_use.fetch_sub(1, Relaxed);
+            assert!(before > 0, "a slot was given back to a lane that had none out");
+        }
+    }
+}
+
+impl Tally {
+    pub(super) fn in_use(&self) -> usize {
+        self.in_use.load(Relaxed)
+    }
+
+    /// Returns how many reruns have committed, and how many have aborted, since the last call.
+    pub(super) fn take_outcomes(&self) -> (usize, usize) {
+        (self.committed.swap(0, Relaxed), self.aborted.swap(0, Relaxed))
+    }
+}
