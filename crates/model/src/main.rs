@@ -7,6 +7,7 @@
 //! `five` checks the gate of a larger group, and changes of its size, and `returning` that machines which were replaced cannot form the group again.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
+//! `founding` checks that `waybill cluster init` founds no group twice.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
@@ -18,6 +19,7 @@ mod commit;
 mod epochs;
 mod escrow;
 mod five;
+mod founding;
 mod freshness;
 mod group;
 mod loss;
@@ -44,6 +46,7 @@ fn main() {
     report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
+    report(founding::WHOLE);
     report(freshness::Freshness { jump: 6, without: None });
     report(read_locks::ReadLocks { without: None });
     report(group::SMALL);
@@ -96,6 +99,7 @@ impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
 impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
+impl Checkable for founding::Founding {}
 impl Checkable for freshness::Freshness {}
 impl Checkable for group::Group {}
 impl Checkable for five::Five {}

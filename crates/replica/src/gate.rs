@@ -21,7 +21,10 @@ use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, Repli
 use crate::given_up::first_of_new_era;
 use crate::message::Report;
 use crate::peers::Peer;
-use crate::{Fatal, Replica};
+use crate::{DiskState, Fatal, Replica};
+
+/// How a disk that holds nothing is said to be lost.
+pub(crate) const EMPTY: &str = "empty";
 
 pub(crate) enum Gate {
     /// `lost` says how the disk is known to have lost data, if it is.
@@ -75,7 +78,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.mark.store(None).map_err(|error| Fatal(format!("erasing the mark: {error}")))?;
                 return Ok(());
             }
-            Found::Nothing => Some("empty".to_owned()),
+            Found::Nothing => Some(EMPTY.to_owned()),
             Found::Damaged(why) => {
                 self.counters.damaged_logs += 1;
                 Some(format!("damaged ({why})"))
@@ -87,7 +90,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 let old = mark.is_some_and(|mark| !holds(mark) && standing.proven_by != Some(mark));
                 // A run that was wrongly told that its group is new has written a log, which holds nothing.
                 let is_empty = standing.group_incarnation.is_none() && !self.config.bootstrap;
-                old.then_some("older than its last sync").or(is_empty.then_some("empty")).map(str::to_owned)
+                old.then_some("older than its last sync").or(is_empty.then_some(EMPTY)).map(str::to_owned)
             }
         };
         if let Some(how) = lost.as_ref().filter(|_| found_something || !self.config.is_newcomer()) {
@@ -170,7 +173,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // The earlier run may have been a founder that died in good time, but the group has gone on since.
         if self.is_founder() && self.has_had_a_rival() && self.reports().any(|report| report.end.index.0 > 0) {
             tracing::warn!("this group is not new, so this member's empty disk counts as lost");
-            self.gate = Gate::Closed { lost: Some("empty".to_owned()) };
+            self.gate = Gate::Closed { lost: Some(EMPTY.to_owned()) };
         }
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
         let is_excused =
@@ -341,8 +344,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else if silent.is_empty() {
             let lost = self.lost_members();
             let survivor = self.size.members().find(|member| !lost.contains(member));
+            let may_be_new = survivor.is_none() && self.disk_state() == DiskState::Blank;
+            let if_new = if may_be_new { "`waybill cluster init`, if the group is new; otherwise " } else { "" };
             format!(
-                "an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
+                "{if_new}an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
                  or vouch for {} to go on with what is left",
                 name(&lost),
                 survivor.map_or("one".to_owned(), |survivor| name(&[survivor]))

@@ -18,6 +18,7 @@ mod doubt;
 mod echo;
 mod election;
 mod events;
+mod founding;
 mod gate;
 mod given_up;
 mod group_incarnation;
@@ -44,6 +45,7 @@ mod sync;
 
 pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
+pub use founding::DiskState;
 pub use group_incarnation::GROUP_INCARNATION_KEY;
 pub use handover::RouterLinks;
 pub use membership::PAST_REPLACEMENT_PREFIX;

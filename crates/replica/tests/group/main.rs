@@ -6,6 +6,7 @@ mod disk_trouble;
 mod elections;
 mod five;
 mod forming;
+mod founding;
 mod gate;
 mod given_up;
 mod harness;
