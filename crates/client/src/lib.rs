@@ -53,6 +53,12 @@ pub fn ask_if_listening(uri: &str, address: &str, command: &RawDocument) -> anyh
     block_on(topology::ask_one(uri, address, command))
 }
 
+/// The servers that a connection string names, each as `host:port`. It fails if the string, its password or its authority cannot be used.
+pub fn hosts_of(uri: &str) -> anyhow::Result<Vec<String>> {
+    let uri = uri::Uri::parse(uri)?;
+    dialer::Dialer::new(&uri).map(|_| uri.hosts)
+}
+
 /// Runs `future`, and the tasks that it spawns locally, on this thread.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

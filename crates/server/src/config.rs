@@ -15,7 +15,7 @@ use crate::{Setting, Settings, node, router};
 // Both lie below the ports that the kernel hands to outgoing connections, which could otherwise take them first.
 pub const NODE_PORT: u16 = 7400;
 pub const HTTP_PORT: u16 = 7401;
-const CLIENT_PORT: u16 = 27017;
+pub const CLIENT_PORT: u16 = 27017;
 
 pub const MARK_DIR: &str = "/dev/shm";
 
@@ -169,7 +169,7 @@ impl NodeArgs {
     fn resolve(&self) -> anyhow::Result<(NodeConfig, Settings)> {
         let required = ["cluster", "group", "member", "members", "data_dir"];
         let (config, settings): (NodeConfig, _) = self.common.merge(self, &required)?;
-        check_cluster(&config.cluster)?;
+        check_cluster("--cluster", &config.cluster)?;
         check_members("--members", &config.members)?;
         let places = if config.members.len() == 3 { "1, 2 or 3" } else { "from 1 to 5" };
         let is_listed = (1..=config.members.len() as u64).contains(&config.member.0);
@@ -187,7 +187,7 @@ impl RouterArgs {
     /// Becomes the router. It returns only if the router cannot start.
     pub fn run(&self) -> anyhow::Result<()> {
         let (config, settings): (RouterConfig, _) = self.common.merge(self, &["cluster", "catalog"])?;
-        check_cluster(&config.cluster)?;
+        check_cluster("--cluster", &config.cluster)?;
         check_members("--catalog", &config.catalog)?;
         router::run(&config, &settings)
     }
@@ -216,9 +216,13 @@ impl CommonArgs {
     }
 }
 
-fn check_cluster(name: &str) -> anyhow::Result<()> {
+/// `key` says where the name was given.
+pub fn check_cluster(key: &str, name: &str) -> anyhow::Result<()> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    ensure!(is_plain && (1..=64).contains(&name.len()), "--cluster takes 1 to 64 letters, digits, `-` and `_`");
+    ensure!(
+        is_plain && (1..=64).contains(&name.len()),
+        "{key} takes 1 to 64 letters, digits, `-` and `_`, not {name:?}"
+    );
     Ok(())
 }
 

@@ -21,13 +21,17 @@ mod secrets;
 mod settings;
 mod starter;
 
-pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file, sightings_file};
+pub use config::{
+    CLIENT_PORT, GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, check_cluster, mark_file,
+    sightings_file,
+};
 pub use http::{CLUSTER_HEADER, CONSENT_HEADER};
 pub use interrupts::avoid_disk_interrupts;
 pub use net::tls::client_config;
-pub use node::{NodeState, NodeStatus, check_restart, check_settled};
+pub use node::{FoundingStatus, NodeIdentity, NodeState, NodeStatus, RUN_HEADER, check_restart, check_settled};
 pub use private::close_to_others;
 pub use router::RouterStatus;
-pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password};
+pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password, write_whole};
 pub use settings::{LogFormat, Setting, Settings};
 pub use starter::{STARTER_VARIABLE, await_pid_file};
+pub use waybill_node::DiskState;

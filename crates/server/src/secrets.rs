@@ -47,14 +47,14 @@ impl SecretsDir {
                 self.0.display()
             );
             let password = waybill_scram::to_base64(&crate::process::secret_bytes());
-            write(&self.0.join(OPERATOR_PASSWORD), &password, 0o600)?;
+            write_whole(&self.0.join(OPERATOR_PASSWORD), &password, 0o600)?;
         }
         if !self.authority().exists() {
             if key.symlink_metadata().is_err() {
-                write(&key, &KeyPair::generate()?.serialize_pem(), 0o600)?;
+                write_whole(&key, &KeyPair::generate()?.serialize_pem(), 0o600)?;
             }
             // With the same name and key it accepts all that an earlier copy did.
-            write(&self.authority(), &authority()?.self_signed(&self.authority_key()?)?.pem(), 0o644)?;
+            write_whole(&self.authority(), &authority()?.self_signed(&self.authority_key()?)?.pem(), 0o644)?;
         }
         if !self.monitor().exists() {
             let mut monitor = description("monitor", Vec::new(), MEMBER_YEARS)?;
@@ -72,9 +72,19 @@ impl SecretsDir {
         let mut member = description(machine, [hosts, &[MEMBER_NAME.into()]].concat(), MEMBER_YEARS)?;
         member.extended_key_usages = vec![ServerAuth, ClientAuth];
         self.issue(member, &own.member())?;
-        write(&own.authority(), &read(&self.authority())?, 0o644)?;
-        write(&own.0.join(OPERATOR_PASSWORD), &self.operator_password()?, 0o600)?;
+        write_whole(&own.authority(), &read(&self.authority())?, 0o644)?;
+        write_whole(&own.0.join(OPERATOR_PASSWORD), &self.operator_password()?, 0o600)?;
         Ok(own)
+    }
+
+    /// Whether `admit` has made all of that machine's files.
+    pub fn has_admitted(&self, machine: &str) -> bool {
+        Self(self.0.join(machine)).machine_files().iter().all(|file| file.exists())
+    }
+
+    /// What `admit` puts in a machine's directory.
+    pub fn machine_files(&self) -> [PathBuf; 3] {
+        [self.member(), self.authority(), self.0.join(OPERATOR_PASSWORD)]
     }
 
     pub fn operator_password(&self) -> anyhow::Result<String> {
@@ -111,7 +121,7 @@ impl SecretsDir {
         description.use_authority_key_identifier_extension = true;
         description.is_ca = IsCa::ExplicitNoCa;
         let key = KeyPair::generate()?;
-        write(path, &(description.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()), 0o600)
+        write_whole(path, &(description.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()), 0o600)
     }
 
     fn make_dir(&self) -> anyhow::Result<()> {
@@ -148,7 +158,7 @@ fn read(path: &Path) -> anyhow::Result<String> {
 }
 
 /// Whole or not at all, and never readable by more than `mode` allows.
-pub(crate) fn write(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
+pub fn write_whole(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
         let draft = path.with_added_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;

@@ -25,7 +25,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 #[command(name = "waybill", version = VERSION.as_str())]
 #[command(after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
 enum Command {
-    /// Run a whole cluster on this machine, or manage any through a router
+    /// Run a whole cluster on this machine, form one on many, or manage any through a router
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one member of a replica group, in the foreground

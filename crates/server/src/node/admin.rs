@@ -1,4 +1,4 @@
-//! A node's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and `POST /vouch`.
+//! A node's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, `POST /vouch`, and what `founding` serves.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waybill_node::{Progress, State};
 use waybill_protocol::Now;
 
+use super::founding::{self, NodeIdentity, RUN_HEADER};
 use super::vitals::Vitals;
 use super::{Core, Mail};
 use crate::http::{PROBES, Request, Response};
@@ -91,7 +92,7 @@ pub(super) enum Stage {
 }
 
 pub(super) struct Admin {
-    cluster: String,
+    identity: NodeIdentity,
     mailbox: Mailbox<Mail>,
     links: LinkMetrics,
     vitals: Vitals,
@@ -102,13 +103,13 @@ pub(super) struct Admin {
 
 impl Admin {
     pub(super) fn new(
-        cluster: &str,
+        identity: NodeIdentity,
         mailbox: Mailbox<Mail>,
         links: LinkMetrics,
         vitals: Vitals,
         trusts_loopback: bool,
     ) -> Self {
-        Self { cluster: cluster.into(), mailbox, links, vitals, stage: Arc::default(), trusts_loopback }
+        Self { identity, mailbox, links, vitals, stage: Arc::default(), trusts_loopback }
     }
 
     pub(super) fn stage(&self) -> Arc<Mutex<Stage>> {
@@ -118,10 +119,13 @@ impl Admin {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
         let stage = *self.stage.lock();
         let (is_open, disk_full) = (stage == Stage::Open, stage == Stage::WaitingForSpace);
+        let names_cluster = request.cluster == Some(self.identity.cluster.as_bytes());
         match (request.method, request.path) {
             (_, path) if !request.is_monitor && !PROBES.contains(&path) => Response::not_a_monitor(),
             (method, _) if method != "GET" && !request.is_operator => Response::not_an_operator(),
-            (_, "/status" | "/vouch") if self.trusts_loopback && request.names_another_host() => {
+            (_, "/status" | "/vouch" | "/founding" | "/found")
+                if self.trusts_loopback && request.names_another_host() =>
+            {
                 Response::text("403 Forbidden", "On loopback, ask for this by the node's address or as localhost.")
             }
             // A browser sends this with every such request, and a node has no pages of its own.
@@ -159,12 +163,15 @@ impl Admin {
                 // The page is encoded here, and not on the core's thread.
                 self.ask(move |core, _| metrics(core, page)).map_or_else(busy, Page::into_response)
             }
-            ("POST", "/vouch")
-                if request.cluster == Some(self.cluster.as_bytes())
-                    && request.header(CONSENT_HEADER) == Some("true") =>
-            {
-                self.visit(vouch)
+            ("GET", "/founding") => {
+                let identity = self.identity.clone();
+                self.visit(move |core, _| founding::describe(core, identity))
             }
+            ("POST", "/found") => match request.header(RUN_HEADER).and_then(|run| run.parse().ok()) {
+                Some(run) if names_cluster => self.visit(move |core, now| founding::found(core, now, run)),
+                _ => Response::text("403 Forbidden", "Only `waybill cluster init` can tell that a group is new."),
+            },
+            ("POST", "/vouch") if names_cluster && request.header(CONSENT_HEADER) == Some("true") => self.visit(vouch),
             ("POST", "/vouch") => {
                 let risk = "Vouching for a disk that is not current can lose acknowledged writes.";
                 let way = format!(

@@ -105,7 +105,7 @@ impl Thread {
     }
 
     fn keep(&self, directives: Directives) -> anyhow::Result<()> {
-        crate::secrets::write(&self.file(), &kept_directives::to_json(directives)?, 0o600)
+        crate::write_whole(&self.file(), &kept_directives::to_json(directives)?, 0o600)
     }
 
     fn measure(&mut self) {

@@ -37,6 +37,11 @@ pub struct RouterStatus {
     pub refusals: BTreeMap<String, String>,
     /// The value in force, which may have been changed live.
     pub drain_s: Option<u64>,
+    #[serde(default)]
+    pub cluster: String,
+    /// How many it knows, with the catalog's; or 0 if it was too busy to say.
+    #[serde(default)]
+    pub groups: usize,
 }
 
 pub(super) struct Admin {
@@ -56,12 +61,20 @@ impl Admin {
             (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
             ("GET", "/status") => {
                 let found = visit(&self.console.worker, STATUS_PATIENCE, |worker, _, answer| {
-                    _ = answer.send((worker.reach_now().is_cut_off, worker.check_logins().is_err(), worker.refusals()));
+                    let Reach { is_cut_off, groups, .. } = worker.reach_now();
+                    _ = answer.send((is_cut_off, groups, worker.check_logins().is_err(), worker.refusals()));
                 });
-                let (open_transactions, (cut_off, lacks_auth, refusals)) =
-                    (stats.open_transactions, found.unwrap_or_default());
-                let drain_s = Some(self.console.control.obeyed().settings.drain_s);
-                Response::json(&RouterStatus { connections, open_transactions, cut_off, lacks_auth, refusals, drain_s })
+                let (cut_off, groups, lacks_auth, refusals) = found.unwrap_or_default();
+                Response::json(&RouterStatus {
+                    connections,
+                    open_transactions: stats.open_transactions,
+                    cut_off,
+                    lacks_auth,
+                    refusals,
+                    drain_s: Some(self.console.control.obeyed().settings.drain_s),
+                    cluster: self.console.cluster.clone(),
+                    groups,
+                })
             }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);

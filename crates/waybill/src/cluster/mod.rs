@@ -1,7 +1,8 @@
-//! `waybill cluster`: a whole cluster on one machine, each node and router in a process of its own.
+//! `waybill cluster`: running a whole cluster on one machine, forming one on many, and managing either.
 
 mod control;
 mod groups;
+mod init;
 pub(crate) mod launch;
 pub(crate) mod layout;
 mod marks;
@@ -14,6 +15,7 @@ mod sizing;
 pub(crate) mod status;
 mod table;
 pub(crate) mod up;
+mod wait;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -42,6 +44,11 @@ that touched it can be left half applied. If the missing peer can be brought bac
 pub(crate) enum Command {
     /// Start a cluster, or restart the one in --dir, and print its connection string
     Up(up::Args),
+    /// Write the settings and certificates for a list of machines, form the cluster once they run, and print its connection string
+    #[command(after_help = init::HELP)]
+    Init(init::Args),
+    /// Wait until every group has a primary and all its members, as a rolling restart must between two machines
+    Wait(wait::Args),
     /// Show the state of every process. Without --json, exit 3 if some group has no primary or takes no writes
     Status {
         /// The directory that `cluster up` was given
@@ -165,6 +172,8 @@ pub(crate) struct Existing {
 pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
     let outcome = match command {
         Command::Up(args) => up::run(&args),
+        Command::Init(args) => init::run(&args),
+        Command::Wait(args) => wait::run(&args),
         Command::Status { dir, uri, json } => return show_status(dir, uri, json),
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
         Command::AddGroup(args) => groups::add(&args),

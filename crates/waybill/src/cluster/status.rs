@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
 use waybill_protocol::GroupId;
-use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
+use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus, SecretsDir};
 
 use super::layout::{Kind, Layout, Process};
 use super::{launch, table};
@@ -177,9 +177,14 @@ impl ProcessStatus {
 
 /// An HTTP client for a cluster's own processes.
 pub(crate) fn agent(layout: &Layout, patience: Duration) -> anyhow::Result<ureq::Agent> {
+    agent_with(layout.tls_secrets().as_ref(), patience)
+}
+
+/// With these secrets it speaks TLS, and shows the monitor's certificate.
+pub(super) fn agent_with(secrets: Option<&SecretsDir>, patience: Duration) -> anyhow::Result<ureq::Agent> {
     let mut config =
         ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(patience));
-    if let Some(secrets) = layout.tls_secrets() {
+    if let Some(secrets) = secrets {
         let (authority, monitor) = (std::fs::read(secrets.authority())?, std::fs::read(secrets.monitor())?);
         let identity = ClientCert::new_with_certs(&[Certificate::from_pem(&monitor)?], PrivateKey::from_pem(&monitor)?);
         // There are two while the authority is being changed.
