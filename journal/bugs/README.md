@@ -776,6 +776,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
 | [A reload took a public certificate that had expired](security/bug-reload_accepts_a_public_certificate_that_has_expired.md) | 2027-01-10 | fixed |
+| [A router without `auth` described itself while the catalog was down](security/bug-router_without_auth_describes_itself_while_the_catalog_is_down.md) | 2027-01-10 | fixed |
 | [A router without `auth` served everyone](security/bug-router_without_auth_serves_everyone.md) | 2027-01-10 | fixed |
 
 ## Sharding

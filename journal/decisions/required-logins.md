@@ -22,7 +22,7 @@ It fails `hello` as well, so drivers use the other routers, and one that has no 
 | A new cluster | The record is made at the first router's start, before any group is added. |
 | Logins are turned on | Routers without them stop within a second of the first that has them. One that is cut off from the catalog stops when it reaches it again. |
 | An upgrade from format 31 | The record waits for `finalize`, so going back leaves nothing behind. |
-| The catalog is down | A new router knows no data group, so it can serve no data. A running one goes on as it was. |
+| The catalog is down | A new router knows no data group, so it can serve no data. If it has `secrets_dir`, it describes nothing either. A running one goes on as it was. |
 | The catalog is vouched for, or formed again | Routers with `auth` make the record again. One that has refused goes on refusing. |
 | A restore | Backups do not hold the record. The target cluster keeps its own. |
 | `cluster up --set auth=false` | It changes every router at once, so it adds the setting itself, and takes it away when `auth` returns. |

@@ -22,6 +22,10 @@ use crate::runtime::lock;
 
 const ID: &str = "loginsRequired";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// As long as a router that is cut off holds a driver's handshake.
+const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_LOOK_PAUSE: Duration = Duration::from_millis(10);
+const UNSURE: &str = "this router was started without auth=true, and cannot reach the catalog to learn whether the cluster requires logins";
 const REFUSAL: &str = "this cluster requires logins, and this router was started without auth=true; restart it with that, \
                        or see docs/security.md to turn logins off";
 
@@ -36,6 +40,27 @@ impl Routing {
     /// Fails if this router may serve nobody, since it lacks the logins that its cluster requires.
     pub fn check_logins(&self) -> Result<(), Cause> {
         if self.process().logins.is_shut.load(SeqCst) { Err(Cause::new(Code::Unauthorized, REFUSAL)) } else { Ok(()) }
+    }
+
+    /// Whether this router has the cluster's secrets, and has yet to find that the cluster has no logins. One without secrets is not
+    /// held back, so that it can describe an outage: whoever reaches it can reach the nodes, which then ask for nothing.
+    pub fn may_need_logins(&self) -> bool {
+        let access = &self.config().access;
+        access.heeds_required_logins
+            && access.operator_password.is_some()
+            && !self.process().logins.has_looked.load(SeqCst)
+    }
+
+    /// Comes before each command while `may_need_logins`, since some describe the router and need nothing of the catalog.
+    pub async fn await_word_on_logins(&self) -> Result<(), Cause> {
+        let give_up_at = self.now().instant + FIRST_LOOK_PATIENCE;
+        while self.may_need_logins() {
+            if self.now().instant >= give_up_at {
+                return Err(Cause::new(Code::HostUnreachable, UNSURE));
+            }
+            self.sleep(FIRST_LOOK_PAUSE).await;
+        }
+        self.check_logins()
     }
 
     pub(super) async fn learn_whether_logins_are_required(&self) -> Result<(), Cause> {
