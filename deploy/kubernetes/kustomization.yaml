@@ -8,6 +8,9 @@ resources:
   - groups/catalog
   - groups/g0
   - groups/g1
+# Where the namespace's policy forbids a hostPath:
+# patches:
+#   - {path: marks-in-pods.yaml, target: {kind: StatefulSet}}
 images:
   - name: waybill
     # Where you pushed the image.

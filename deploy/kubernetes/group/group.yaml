@@ -51,6 +51,8 @@ spec:
           env:
             - name: POD_INDEX
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+            - name: POD_NAMESPACE
+              valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
             - name: WAYBILL_GROUP
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['waybill/group']"}}
             # Kubernetes copies this label from the machine since 1.35. Without it, primaries are spread over machines alone.
@@ -88,12 +90,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/waybill}
-            - {name: mark, mountPath: /run/waybill}
+            # Clusters in other namespaces may have the same name. The folder gets the mode of /dev/shm, which lets anyone write.
+            - {name: mark, mountPath: /run/waybill, subPathExpr: waybill-$(POD_NAMESPACE)}
             - {name: secrets, mountPath: /etc/waybill/secrets, readOnly: true}
       volumes:
-        # A tmpfs that survives the container's restart, and not the machine's. A new pod has no mark, and waits for both peers.
+        # A tmpfs that survives the pod, and not the machine's reboot. A pod that finds no mark waits for both its peers.
         - name: mark
-          emptyDir: {medium: Memory, sizeLimit: 1Mi}
+          hostPath: {path: /dev/shm, type: Directory}
         - name: secrets
           secret: {secretName: waybill-secrets, defaultMode: 0440}
   volumeClaimTemplates:
@@ -104,7 +107,7 @@ spec:
         resources:
           requests: {storage: 100Gi}
 ---
-# An evicted member comes back without its mark, and needs both of its peers to rejoin.
+# An evicted member may come back on another machine, without its mark. It then needs both of its peers to rejoin.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
