@@ -2,7 +2,7 @@
 """One machine's part of a cluster that spans many. Run it on each, with the same layout and that machine's index.
 
     fleet="fleet.py --hosts host[0-83] --routers 24 --groups 60 --index $I --waybill ./waybill --logs logs"
-    $fleet up --new --data /var/lib/waybill    # on a router's machine, returns once every group has been added
+    $fleet up --new --data /var/lib/waybill    # on the first router's machine, returns once the primaries have spread
     $fleet status
     $fleet round-trips                         # from this machine to the nodes; run it under load too
     $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
@@ -13,9 +13,9 @@
     $fleet drain g7
     $fleet down
 
-The last --routers machines each hold a router and a load generator. The others are dealt to three zones. A group has one
-member in each zone, and groups are dealt to a zone's machines by turns. It needs only Python's standard library. It is
-for measuring: nothing restarts a process, and anyone on the network is trusted. docs/deploying.md is for production.
+The last --routers machines each hold a router and a load generator. The others are dealt to three zones. Each machine has
+`waybill cluster init` write the same settings for itself, and the first router's machine forms the cluster. It needs only Python's
+standard library. It is for measuring: nothing restarts a process, and anyone on the network is trusted. docs/deploying.md is for production.
 """
 
 import argparse
@@ -28,12 +28,14 @@ import os
 import pathlib
 import random
 import re
+import shutil
 import signal
 import socket
 import statistics
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import urllib.request
@@ -69,17 +71,46 @@ def routers_of(layout):
     return layout.hosts[-layout.routers :]
 
 
+def topology(layout: argparse.Namespace, groups: int, **more: str) -> str:
+    """Each process has two ports, and the router has the first two."""
+    keys = {"cluster": "fleet", "groups": groups, "routers": routers_of(layout), "insecure": True}
+    keys |= {"router_port": layout.port, "node_port": layout.port + 2, **more}
+    keys |= {f"zones.{zone}": layout.hosts[: -layout.routers][place::3] for place, zone in enumerate("abc")}
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
 def groups_of(layout):
-    """Each group's name, and its three members. Each process has two ports, and the router has the first two."""
-    zones = [layout.hosts[: -layout.routers][zone::3] for zone in range(3)]
-    groups = {}
-    for place, group in enumerate([*(f"g{number}" for number in range(layout.groups)), "catalog"]):
-        turns = [divmod(place, len(hosts)) for hosts in zones]
-        groups[group] = [
-            Member(group, number, hosts[host], layout.port + 2 + 2 * slot)
-            for number, hosts, (slot, host) in zip((1, 2, 3), zones, turns, strict=True)
-        ]
-    return groups
+    """Each group's name, and its three members, as `waybill cluster init` places them. The catalog comes last."""
+    with tempfile.TemporaryDirectory() as empty:
+        command = [layout.waybill, "cluster", "init", "--dry-run", "--topology", "/dev/stdin", "--out", empty]
+        plan = subprocess.check_output(command, input=topology(layout, layout.groups), text=True)
+    catalog, *groups = json.loads(plan)["groups"]
+    return {
+        group["name"]: [Member(group["name"], number, it["machine"], it["port"]) for number, it in enumerate(group["members"], 1)]
+        for group in [*groups, catalog]
+    }
+
+
+def write_settings(args: argparse.Namespace) -> pathlib.Path:
+    """Returns this machine's directory of settings, which is written only if the layout is new."""
+    wanted = topology(args, args.groups, cluster=args.cluster, data_dir=f"{args.data.resolve()}/{{machine}}")
+    file, out = args.logs / "topology.toml", args.logs / "settings"
+    if not file.exists() or file.read_text() != wanted:
+        file.unlink(missing_ok=True)
+        shutil.rmtree(out, ignore_errors=True)
+        command = [args.waybill, "cluster", "init", "--write-only", "--topology", "/dev/stdin", "--out", out]
+        if (done := subprocess.run(command, input=wanted, text=True, stderr=subprocess.PIPE, check=False)).returncode:
+            sys.exit(done.stderr)
+        file.write_text(wanted)
+    return out / args.hosts[args.index]
+
+
+def form(args: argparse.Namespace, groups: int) -> None:
+    """Founds and adds the first so many groups. A group's place does not depend on how many follow it."""
+    with tempfile.TemporaryDirectory() as out:
+        file = pathlib.Path(out, "topology.toml")
+        file.write_text(re.sub(r"(?m)^groups = .*", f"groups = {groups}", (args.logs / "topology.toml").read_text()))
+        run_timed([args.waybill, "cluster", "init", "--topology", file, "--timeout", str(PATIENCE_S)])
 
 
 def addresses(members):
@@ -104,11 +135,9 @@ def running_pid(pid_file):
 
 def up(args):
     """Starts those of this machine's processes that are not running."""
-    me, groups = args.hosts[args.index], groups_of(args)
-    ip = socket.gethostbyname(me) if args.own_address else "0.0.0.0"
-    common = ["--cluster", args.cluster, "--insecure-listen-anywhere", *(f"--set={setting}" for setting in args.set)]
+    me = args.hosts[args.index]
     args.logs.mkdir(parents=True, exist_ok=True)
-    started = {}
+    settings, started = write_settings(args), {}
 
     def launch(name, *words, output=None):
         command, pid_file = list(map(str, words)), args.logs / f"{name}.pid"
@@ -117,49 +146,48 @@ def up(args):
                 started[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
             pid_file.write_text(json.dumps([started[name].pid, command]))
 
-    def ports(first):
-        return ["--listen", f"{ip}:{first}", "--http", f"{ip}:{first + 1}"]
+    def options(name: str, port: int) -> list[str]:
+        ip = socket.gethostbyname(me) if args.own_address else None
+        listen = ["--listen", f"{ip}:{port}", "--http", f"{ip}:{port + 1}"] if ip else []
+        return ["--config", f"{settings}/{name}.toml", *listen, *(f"--set={setting}" for setting in args.set)]
 
-    for member in (member for members in groups.values() for member in members if member.host == me):
-        identity = ["--group", member.group, "--member", member.number, "--members", addresses(groups[member.group])]
-        identity += ["--zone", member.name[-1], "--machine", me, "--data-dir", args.data / member.name]
-        launch(member.name, args.waybill, "node", *identity, *ports(member.port), *["--new-group"] * args.new, *common)
+    for member in (member for members in groups_of(args).values() for member in members if member.host == me):
+        if args.new and not (args.data / me / member.group).exists():
+            # An earlier fleet's mark would show this empty disk to be a lost one.
+            marks = pathlib.Path(os.environ.get("WAYBILL_MARK_DIR", "/dev/shm"))
+            (marks / f"waybill.{args.cluster}.{member.group}.{member.number}.mark").unlink(missing_ok=True)
+        launch(member.name, args.waybill, "node", *options(member.group, member.port))
     if me in routers_of(args):
-        launch("router", args.waybill, "router", "--catalog", addresses(groups["catalog"]), *ports(args.port), *common)
+        launch("router", args.waybill, "router", *options("router", args.port))
     layout = ["--hosts", me, "--routers", 0, "--groups", 0]
     launch("sample", sys.executable, __file__, *layout, "sample", output="usage.jsonl")
 
     time.sleep(1)
     if ended := [name for name, process in started.items() if process.poll() is not None]:
         sys.exit(f"{', '.join(ended)} ended at once: see {args.logs}")
-    if me in routers_of(args):
+    if args.new and me == routers_of(args)[0]:
+        form(args, args.groups - args.spare)
+    elif me in routers_of(args):
         await_groups(args, me)
 
 
 def await_groups(args, me):
-    """The first router's machine adds the groups, and the others wait for that."""
-    deadline, reply = time.monotonic() + PATIENCE_S, None
-    while True:
-        with contextlib.suppress(OSError):
-            reply = listed = run_on_admin(me, args.port, "listShards", 1)
-            groups = list(groups_of(args).items())[: args.groups - args.spare]
-            missing = [f"{group}/{addresses(members)}" for group, members in groups if f"{group}/".encode() not in listed]
-            if not missing:
-                return
-            for group in missing if me == routers_of(args)[0] else []:
-                reply = run_on_admin(me, args.port, "addShard", group)
+    """Waits until the first router's machine has added the groups."""
+    deadline, listed = time.monotonic() + PATIENCE_S, b""
+    while not all(f"g{number}/".encode() in listed for number in range(args.groups - args.spare)):
         if time.monotonic() > deadline:
-            sys.exit(f"the groups were not all added within {PATIENCE_S} s; the last reply was {reply}")
+            sys.exit(f"the groups were not all added within {PATIENCE_S} s; the last reply was {listed}")
         time.sleep(0.5)
+        with contextlib.suppress(OSError):
+            listed = run_on_admin(me, args.port, "listShards", 1)
 
 
 def grow(args):
     """On the first router's machine, adds the spare groups and waits for the balancer. Elsewhere, does nothing."""
-    groups = list(groups_of(args).items())[args.groups - args.spare : args.groups]
-    *others, last = (f"{group}/{addresses(members)}" for group, members in groups)
-    for group in others:
-        reshape(args, "add-group", group)
-    reshape(args, "add-group", last, "--wait")
+    if args.hosts[args.index] == routers_of(args)[0]:
+        form(args, args.groups)
+        last = f"g{args.groups - 1}"
+        reshape(args, "add-group", f"{last}/{addresses(groups_of(args)[last])}", "--wait")
 
 
 def drain(args):
@@ -168,14 +196,17 @@ def drain(args):
 
 
 def reshape(args, verb, *words):
-    """Each line of progress is given the time, to set beside the generators' timeline."""
     if args.hosts[args.index] == routers_of(args)[0]:
-        command = [args.waybill, "cluster", verb, "--uri", uri_of(routers_of(args), args.port), *words]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
-            for line in process.stdout:
-                print(f"{time.time():.1f} {line}", end="", flush=True)
-        if process.returncode:
-            sys.exit(process.returncode)
+        run_timed([args.waybill, "cluster", verb, "--uri", uri_of(routers_of(args), args.port), *words])
+
+
+def run_timed(command: list) -> None:
+    """Each line of progress is given the time, to set beside the generators' timeline."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        for line in process.stdout:
+            print(f"{time.time():.1f} {line}", end="", flush=True)
+    if process.returncode:
+        sys.exit(process.returncode)
 
 
 def run_on_admin(host, port, command, value):

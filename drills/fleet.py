@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks import fleet
 from drills.cluster import Process, Watched
-from drills.launcher import wait_for
+from drills.launcher import WAYBILL, wait_for
 
 OPERATOR_PATIENCE_S = 900
 # Under the main job a primary commits entries far more often than this, and it stays primary for far longer.
@@ -37,7 +37,8 @@ class LeadMoved(Exception):
 class Fleet(Watched):
     def __init__(self, layout: argparse.Namespace, remote: str | None):
         self.layout, self.remote, self.firewall = layout, remote, self
-        members = [member for members in fleet.groups_of(layout).values() for member in members]
+        groups = fleet.groups_of(argparse.Namespace(**vars(layout), waybill=WAYBILL))
+        members = [member for members in groups.values() for member in members]
         self._entries = [{"name": it.name, "kind": "node", "group": it.group, "ip": it.host, "port": it.port} for it in members]
         self._entries += [
             {"name": f"router-{number}", "kind": "router", "ip": host, "host": host, "port": layout.port}
