@@ -26,7 +26,7 @@ The trial install could not show that, as its machine had no headers; reading th
 None was built. The build now stops, naming the variable, just when it would have linked the system's copy.
 
 **Marks** stay in `/dev/shm` under systemd. With `RuntimeDirectory=`, a node that is formed by hand and then started as a unit would look for its mark in another place. On Kubernetes they are in an
-`emptyDir` in memory. A `hostPath` would also survive the pod, but the `restricted` policy forbids it.
+`emptyDir` in memory. A `hostPath` would also survive the pod, but the `restricted` policy forbids it. That is [superseded](forming-from-a-topology.md#restarts-and-kubernetes).
 
 **`--new-group` on Kubernetes** must be given once, and a pod's template is for ever. Editing the template would restart every pod of a new cluster. An optional ConfigMap is read again at each
 start of a container, so deleting it is enough. Nothing forces that deletion.
