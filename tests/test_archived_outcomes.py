@@ -14,6 +14,7 @@ from tools import relay, wait_for, waybill
 
 pytestmark = pytest.mark.waybill_only
 BLOCKS = 300
+BLOCKS_PER_PACK = 32
 
 
 def age(cluster):
@@ -41,7 +42,7 @@ def test_segments_read_no_old_outcome_again_after_a_restart_an_election_or_a_res
         writes = age(old)
         waybill("backup", "--uri", old.uri, "--out", tmp_path / "backup")
         with following(uri, archive):
-            assert sum(blocks) >= BLOCKS / 2
+            assert sum(blocks) >= BLOCKS // 2 // BLOCKS_PER_PACK
             waybill("restore", "--uri", old.uri, "--from", tmp_path / "backup", "--collection", "shop.scans", "--drop")
             for _ in range(2):
                 archived(client, archive)

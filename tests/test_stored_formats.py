@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -11,10 +12,15 @@ from unittest import mock
 
 import bson
 import pytest
+from aging import Session
 from harness import WAYBILL, Cluster, ClusterError, eventually, fails, status
 from pymongo.errors import DuplicateKeyError, OperationFailure
+from raw import Connection
+from record_aged_ledger import AGED, PORT_AGED
 from record_format import ADMIN, CLERK, PORTER, PORTS, RETRIED, UPPER, contents, fixture_of, search, tool
 from record_format_29_after_a_loss import AFTER_A_LOSS, PORT_AFTER_A_LOSS
+from test_bad_disks import fetch
+from tools import waybill
 
 pytestmark = pytest.mark.waybill_only
 
@@ -226,3 +232,43 @@ def test_a_half_written_commit_moving_claim_replicas_and_an_earlier_loss_are_tak
                 session._server_session.mark_dirty()
                 with fails(117, mentioning="has been run before"):
                     accounts.find_one(expected["keys"][0], session=session)
+
+
+def check_aged_statuses(cluster: Cluster) -> None:
+    sessions = [Session(key, commits=commits) for key, commits in enumerate(expected_of(AGED)["commits"])]
+    expected = [it for session in sessions for it in session.statuses()]
+    with cluster.router(0) as client:
+        assert [(identity, status(client, identity)) for identity, _ in expected] == expected
+
+
+def test_an_aged_ledger_is_packed_once_it_is_finalised_and_keeps_every_status(tmp_path: Path) -> None:
+    def rows_packed(group: str) -> int:
+        return int(re.findall(r"^waybill_ledger_rows_packed_total (\d+)", fetch(cluster.process(cluster.primary(group)), "/metrics"), re.MULTILINE)[0])
+
+    with unpacked(AGED, PORT_AGED, tmp_path) as cluster:
+        cluster.run("up", "--detach")
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "before")
+        assert rows_packed("g0") == rows_packed("g1") == 0
+        cluster.run("finalize")
+        eventually(lambda: rows_packed("g0") > 100 and rows_packed("g1") > 100, "both ledgers are packed")
+        cluster.run("down")
+        cluster.run("up", "--detach")
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "after")
+        with Connection(PORT_AGED) as connection:
+            for it in expected_of(AGED)["fenced"]:
+                write = {"update": "counters", "updates": [{"q": {"_id": 0}, "u": {"$set": {"ran": True}}}]}
+                connection.command("aged", write | {"lsid": it["sessionId"], "txnNumber": it["transactionNumber"]})
+            assert connection.command("aged", {"count": "counters", "query": {"ran": True}})["n"] == 0
+        check_aged_statuses(cluster)
+    for copy in "before", "after":
+        with Cluster.running(groups=1) as target:
+            waybill("restore", "--uri", target.uri, "--from", tmp_path / copy)
+            check_aged_statuses(target)
+
+
+@pytest.mark.parametrize(("copy", "flags"), [("backup", []), ("archive", ["--to-time", "latest"])])
+def test_an_aged_backup_and_archive_restore_every_status(copy: str, flags: list[str], tmp_path: Path) -> None:
+    unpack(AGED / "copies.tar.xz", tmp_path)
+    with Cluster.running(groups=1) as target:
+        waybill("restore", "--uri", target.uri, "--from", tmp_path / copy, *flags)
+        check_aged_statuses(target)

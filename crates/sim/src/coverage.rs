@@ -70,6 +70,7 @@ paths! {
     DiskWait,
     RangeHandedOver,
     OrphanDeleted,
+    LedgerPacked,
     EarlySuspicion,
     StepDown,
     Handover,

@@ -2,14 +2,17 @@
 
 use anyhow::Result;
 use bson::spec::BinarySubtype;
-use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{
+    Binary, Bson, Document, RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc,
+};
 
 use super::checksums::Sums;
+use super::file_writer::FileWriter;
 use super::folder::Folder;
 use super::manifest::{DataFile, Manifest};
-use super::snapshot::cluster_id;
+use super::snapshot::{at, cluster_id};
 use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client};
+use crate::client::{ADMIN, Batch, Client, documents};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
@@ -105,40 +108,48 @@ impl Outcomes<'_> {
     fn send(self, client: &mut Client, sent: Sent) -> Result<()> {
         let Some(file) = &self.manifest.outcomes else { return Ok(()) };
         let (name, are_own) = (self.name(), self.are_of_this_cluster(client)?);
-        let mut to_complete = count_with_kinds(self.folder, self.sums, file)?;
-        self.send_each(client, &rawdoc! {}, |document| {
-            let mut outcome = Document::try_from(document)?;
-            if to_complete > 0 {
-                to_complete -= 1;
-                for block in outcome.get_array_mut("blocks")?.iter_mut().filter_map(Bson::as_document_mut) {
-                    block
-                        .entry(WRITTEN.to_owned())
-                        .or_insert_with(|| Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into());
+        let (mut place, mut to_complete) = (0, None);
+        self.send_each(client, &rawdoc! {}, |mut outcome| {
+            let lacks_kinds = |block: &&RawDocument| block.get_binary(WRITTEN).is_err();
+            if documents(&outcome, "blocks").unwrap_or_default().iter().any(lacks_kinds) {
+                let count = to_complete.map_or_else(|| count_with_kinds(self.folder, self.sums, file), Ok)?;
+                if place < *to_complete.insert(count) {
+                    outcome = with_kinds(&outcome)?;
                 }
             }
+            place += 1;
+            let is_mark = outcome.get(ERASED_BY)?.is_some();
             let is_certain = outcome.get_bool("certain").unwrap_or(false);
             let is_wanted = match sent {
                 Sent::All => true,
-                Sent::AllInDoubt | Sent::Unmarked => !outcome.contains_key(ERASED_BY),
-                Sent::OnlyMarks => outcome.contains_key(ERASED_BY),
+                Sent::AllInDoubt | Sent::Unmarked => !is_mark,
+                Sent::OnlyMarks => is_mark,
                 Sent::Certain | Sent::Spared => is_certain,
             };
             // The cluster that had the loss knows which outcomes that has put in doubt.
             if !is_wanted || are_own && outcome.get_str("_id").is_ok_and(|id| id == INCOMPLETE) {
                 return Ok(None);
             }
-            outcome.insert("backup", &name);
+            let mut id = outcome.get_str("_id")?.to_owned();
             // That was another backup's word.
-            if outcome.remove("spared").is_some() {
-                outcome.insert("_id", outcome.get_str("_id")?.replace(".partial", ".possible"));
+            if outcome.get("spared")?.is_some() {
+                id = id.replace(".partial", ".possible");
             }
-            if !matches!(sent, Sent::All | Sent::Certain | Sent::OnlyMarks) && is_certain {
-                // Under an `_id` of its own, lest it replace what a whole restore has made certain.
-                outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
-                outcome.insert("certain", false);
-                outcome.insert("spared", sent != Sent::AllInDoubt);
+            let is_doubted = is_certain && !matches!(sent, Sent::All | Sent::Certain | Sent::OnlyMarks);
+            // Under an `_id` of its own, lest it replace what a whole restore has made certain.
+            let mut restated = rawdoc! {"_id": if is_doubted { format!("{id}.partial") } else { id }};
+            for field in outcome.iter() {
+                match field? {
+                    (name, _) if ["_id", "backup", "spared"].contains(&name.as_str()) => {}
+                    (name, _) if is_doubted && name.as_str() == "certain" => restated.append(name, false),
+                    (name, value) => restated.append(name, value),
+                }
             }
-            Ok(Some(RawDocumentBuf::try_from(&outcome)?))
+            restated.append(cstr!("backup"), name.as_str());
+            if is_doubted {
+                restated.append(cstr!("spared"), sent != Sent::AllInDoubt);
+            }
+            Ok(Some(restated))
         })
     }
 
@@ -176,6 +187,49 @@ impl Outcomes<'_> {
         let (seconds, increment) = self.manifest.time;
         format!("backup {seconds},{increment} of {}", self.manifest.date())
     }
+}
+
+/// Writes what has committed so far. It gives where `list_possible` may go on from, so that nothing is listed twice.
+pub(super) fn list_certain(client: &mut Client, file: &mut FileWriter) -> Result<Option<RawBson>> {
+    list(client, &rawdoc! {"listOutcomes": 1}, None, file)
+}
+
+/// Writes all else that may have committed by that time.
+pub(super) fn list_possible(
+    client: &mut Client,
+    time: Timestamp,
+    sequel: Option<RawBson>,
+    file: &mut FileWriter,
+) -> Result<()> {
+    list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, file).map(drop)
+}
+
+fn list(
+    client: &mut Client,
+    first: &RawDocument,
+    mut resume: Option<RawBson>,
+    file: &mut FileWriter,
+) -> Result<Option<RawBson>> {
+    loop {
+        let mut command = first.to_owned();
+        resume.into_iter().for_each(|resume| command.append(cstr!("resume"), resume));
+        let reply = client.run(ADMIN, &command)?;
+        file.extend(&documents(&reply, "documents")?)?;
+        resume = reply.get("resume")?.map(RawBson::from);
+        if resume.is_none() {
+            return Ok(reply.get("sequel")?.map(RawBson::from));
+        }
+    }
+}
+
+/// With `written` in every block.
+fn with_kinds(outcome: &RawDocument) -> Result<RawDocumentBuf> {
+    let mut outcome = Document::try_from(outcome)?;
+    for block in outcome.get_array_mut("blocks")?.iter_mut().filter_map(Bson::as_document_mut) {
+        let none = || Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into();
+        block.entry(WRITTEN.to_owned()).or_insert_with(none);
+    }
+    Ok(RawDocumentBuf::try_from(&outcome)?)
 }
 
 fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {

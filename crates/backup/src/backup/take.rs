@@ -16,9 +16,9 @@ use super::folder::Folder;
 use super::losses::Losses;
 use super::manifest::{Collection, MANIFEST, Manifest};
 use super::omissions::Omissions;
-use super::outcomes::OUTCOMES;
+use super::outcomes::{OUTCOMES, list_certain, list_possible};
 use super::rehearsal::rehearse;
-use super::snapshot::{HOW_TO_OPEN, Listed, Listing, check_open, holding, list_outcomes, pick_time, read_balancer};
+use super::snapshot::{HOW_TO_OPEN, Listed, Listing, check_open, holding, pick_time, read_balancer};
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING};
@@ -95,13 +95,13 @@ impl BackupArgs {
         let folder = Folder::at(&self.out);
         let mut outcomes = FileWriter::create(&folder, OUTCOMES.to_owned())?;
         let mut read_all = || {
-            list_outcomes(&mut client, None, |page| outcomes.extend(page))?;
+            let sequel = list_certain(&mut client, &mut outcomes)?;
             let (time, date) = pick_time(&mut client)?;
             // A later loss fails the reads instead, unless they have all that the group held.
             losses.check_none_since(&mut client)?;
             holding(deployment, time, || {
                 // At once, since whatever commits between the two listings is left in doubt.
-                list_outcomes(&mut client, Some(time), |page| outcomes.extend(page))?;
+                list_possible(&mut client, time, sequel, &mut outcomes)?;
                 let Listing { collections, users_and_roles } =
                     Listing::read(Listing::fetch(&mut client, time, false)?)?;
                 let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);

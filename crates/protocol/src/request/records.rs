@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::pairs;
 use crate::{
-    ClaimReplica, ClaimRows, CollectionId, Document, GroupId, Outcomes, Reply, Request, SessionId, TransactionId,
+    ClaimReplica, ClaimRows, CollectionId, Document, GroupId, Outcomes, PackedOutcomes, Reply, Request, SessionId,
+    TransactionId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub enum RecordsRequest {
     ListClaims(ListClaims),
     ListHighest(ListHighest),
     FollowOutcomes(FollowOutcomes),
+    ListPacks(ListPacks),
 }
 
 pairs! {
@@ -43,6 +45,7 @@ pairs! {
         Reply::Records(Records::Highest { numbers, resume }) => (numbers, resume),
     }
     FollowOutcomes -> Option<Box<OutcomeChanges>> { Reply::Records(Records::OutcomeChanges(it)) => it }
+    ListPacks -> (Vec<PackedOutcomes>, LedgerPlace) { Reply::Records(Records::Packs(it)) => *it }
 }
 
 /// A group that owns nothing stops taking data and casting votes, for good. The answer is true once nobody needs its
@@ -113,10 +116,57 @@ pub struct OutcomeChanges {
     /// All that are prepared now. Any of them that commits is in the log from `next` on.
     pub prepared: Vec<TransactionId>,
     /// As they are now.
-    pub blocks: Vec<Outcomes>,
+    pub packs: Vec<PackedOutcomes>,
     pub documents: Vec<ChangedDocument>,
     pub next: u64,
     pub has_more: bool,
+}
+
+/// One page of the group's ledger, and the place before which it has given all. That is after `from`, and no later than `until`
+/// or the start of the next part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPacks {
+    pub from: LedgerPlace,
+    pub until: LedgerPlace,
+}
+
+/// A place in the listing of any group's ledger. Later places are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LedgerPlace {
+    pub part: LedgerPart,
+    pub session: SessionId,
+    /// Of a pack. It is zero among the sessions' own rows.
+    pub index: u64,
+}
+
+/// In the order in which a fate may move through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LedgerPart {
+    LiveSessions,
+    IdleSessions,
+    LooseBlocks,
+    Packs,
+    End,
+}
+
+impl LedgerPlace {
+    pub const END: Self = LedgerPart::End.start();
+
+    /// Where that part has what it knows of this pack's numbers.
+    pub fn of(part: LedgerPart, session: SessionId, index: u64) -> Self {
+        Self { part, session, index: if part < LedgerPart::LooseBlocks { 0 } else { index } }
+    }
+}
+
+impl LedgerPart {
+    pub const fn start(self) -> LedgerPlace {
+        LedgerPlace { part: self, session: SessionId([0; 16]), index: 0 }
+    }
+
+    /// The start of the next.
+    pub fn end(self) -> LedgerPlace {
+        [Self::IdleSessions, Self::LooseBlocks, Self::Packs, Self::End, Self::End][self as usize].start()
+    }
 }
 
 /// One of the catalog's documents that speak of outcomes.
@@ -151,4 +201,5 @@ pub enum Records {
         resume: Option<Bytes>,
     },
     OutcomeChanges(Option<Box<OutcomeChanges>>),
+    Packs(Box<(Vec<PackedOutcomes>, LedgerPlace)>),
 }

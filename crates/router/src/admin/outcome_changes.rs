@@ -12,15 +12,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_catalog::GroupEntry;
 use waybill_document::{Code, field, trusted};
+use waybill_protocol::request::{LedgerPart, LedgerPlace};
 use waybill_protocol::{
-    CollectionId, Document, GroupId, Outcomes, ReadTime, Timestamp, VersionGate, decode, encode, request,
+    BLOCK_NUMBERS, Bitmap, CollectionId, Document, Fates, GroupId, Outcomes, PackedOutcomes, ReadTime, Timestamp,
+    VersionGate, decode, encode, request,
 };
 
 use super::Admin;
-use super::outcomes::{Place, describe_lost, describe_session};
+use super::outcomes::{Place, describe_lost, describe_session, have_same_commits};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
-use crate::replays::{INHERITED_PER_PAGE, OUTCOMES, block_to_document};
+use crate::replays::{INHERITED_PER_PAGE, OUTCOMES, binary};
 
 /// What is small enough to be listed whole each time.
 #[derive(Debug)]
@@ -36,7 +38,7 @@ pub struct OutcomesOutline {
 
 #[derive(Debug, Default)]
 pub struct OutcomesPage {
-    /// Blocks, as a listing's documents have them. At a snapshot none is certain.
+    /// Each is `{session, first, pack}`, with the bytes of a `Pack`. At a snapshot none is certain.
     pub certain: Vec<RawDocumentBuf>,
     pub possible: Vec<RawDocumentBuf>,
     /// At a snapshot, all the transactions that are prepared. They are possible only until the next listing.
@@ -53,7 +55,14 @@ struct Bookmark {
     /// In the group's outcome log.
     row: u64,
     /// How far the listing of all outcomes has got, which comes before that row.
-    whole: Option<Place>,
+    whole: Option<WholeListing>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum WholeListing {
+    Ledger(LedgerPlace),
+    /// Only in the catalog's group.
+    Documents(Place),
 }
 
 impl Operation {
@@ -96,17 +105,22 @@ impl Operation {
 
     async fn page_after(&self, group: GroupId, bookmark: Option<Bookmark>) -> Result<OutcomesPage, Cause> {
         let (time, mut page) = (self.snapshot_time().ok(), OutcomesPage { has_more: true, ..OutcomesPage::default() });
-        let (blocks, next) = match bookmark {
-            Some(Bookmark { row, whole: Some(Place::Group(_, resume)) }) => {
-                let listing = request::ListOutcomes { with_prepared: false, resume };
-                let (blocks, resume) = self.worker.call(group, listing, None).await?;
-                let documents = (group == GroupId::CATALOG).then_some(Place::Lost(None));
-                (blocks, Bookmark { row, whole: resume.map(|it| Place::Group(group, Some(it))).or(documents) })
+        let (packs, next) = match bookmark {
+            Some(Bookmark { row, whole: Some(WholeListing::Ledger(from)) }) => {
+                let (packs, next) =
+                    self.worker.call(group, request::ListPacks { from, until: LedgerPlace::END }, None).await?;
+                let whole = match next {
+                    LedgerPlace::END => {
+                        (group == GroupId::CATALOG).then_some(WholeListing::Documents(Place::Lost(None)))
+                    }
+                    next => Some(WholeListing::Ledger(next)),
+                };
+                (packs, Bookmark { row, whole })
             }
-            Some(Bookmark { row, whole: Some(place) }) => {
-                let whole;
-                (page.documents, whole) = Admin::of(&self.worker).list_documents(place, time).await?;
-                (Vec::new(), Bookmark { row, whole })
+            Some(Bookmark { row, whole: Some(WholeListing::Documents(place)) }) => {
+                let next;
+                (page.documents, next) = Admin::of(&self.worker).list_documents(place, time).await?;
+                (Vec::new(), Bookmark { row, whole: next.map(WholeListing::Documents) })
             }
             Some(Bookmark { whole: None, .. }) | None => {
                 if let Some(time) = time {
@@ -122,22 +136,38 @@ impl Operation {
                 page.prepared = prepared.map(|id| describe_session(&[Outcomes::only(id)], false)).collect();
                 page.documents = Admin::of(&self.worker).describe_changed(&changes.documents, time).await?;
                 page.has_more = changes.has_more || since.is_none();
-                (
-                    changes.blocks,
-                    Bookmark { row: changes.next, whole: since.is_none().then_some(Place::Group(group, None)) },
-                )
+                let whole = since.is_none().then_some(WholeListing::Ledger(LedgerPart::LiveSessions.start()));
+                (changes.packs, Bookmark { row: changes.next, whole })
             }
         };
-        let certain = if time.is_some() { Vec::new() } else { Admin::of(&self.worker).surely_whole(&blocks).await? };
-        if !certain.iter().map(|it| &it.bits).eq(blocks.iter().map(|it| &it.bits)) {
-            page.possible = blocks.iter().map(block_to_document).collect();
+        let listed = packs.iter().map(pack_to_document).collect();
+        if time.is_some() {
+            page.possible = listed;
+        } else if let Some(certain) = Admin::of(&self.worker).fewer_if_in_part(&packs).await? {
+            (page.certain, page.possible) = (certain.iter().map(pack_to_document).collect(), listed);
+        } else {
+            page.certain = listed;
         }
-        page.certain = certain.iter().map(block_to_document).collect();
         Ok(OutcomesPage { bookmark: Some(encode(&next).into()), ..page })
     }
 }
 
 impl Admin {
+    /// Those that are `surely_whole`, unless all are.
+    async fn fewer_if_in_part(&self, packs: &[PackedOutcomes]) -> Result<Option<Vec<PackedOutcomes>>, Cause> {
+        if packs.is_empty() || !self.has_unrepaired_loss(None).await? {
+            return Ok(None);
+        }
+        let committed = Vec::from_iter(packs.iter().flat_map(PackedOutcomes::unpack));
+        let whole = self.surely_whole(&committed).await?;
+        let pack = |block: &Outcomes| {
+            let [committed, written] = [&block.bits, &block.written].map(|bits| Bitmap::from_bytes(bits));
+            let fates = Fates { committed, written, ..Fates::default() };
+            PackedOutcomes::of_block(block.session, block.first / BLOCK_NUMBERS, &fates)
+        };
+        Ok((!have_same_commits(&whole, &committed)).then(|| whole.iter().map(pack).collect()))
+    }
+
     /// The catalog's documents with these `{_id}`s, as a listing of that time would give them.
     async fn describe_changed(
         &self,
@@ -164,4 +194,9 @@ impl Admin {
         }
         Ok(described)
     }
+}
+
+fn pack_to_document(packed: &PackedOutcomes) -> RawDocumentBuf {
+    let [session, pack] = [&packed.session.0[..], packed.pack.as_bytes()].map(binary);
+    rawdoc! { "session": session, "first": packed.first().cast_signed(), "pack": pack }
 }

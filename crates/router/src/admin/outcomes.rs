@@ -5,16 +5,31 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, Outcomes, ReadTime, Timestamp, TransactionId, decode, encode, request};
+use waybill_protocol::{
+    Document, GroupId, Outcomes, ReadTime, Timestamp, TransactionId, VersionGate, decode, encode, request,
+};
 
 use super::Admin;
-use super::snapshot::SnapshotPage;
+use super::merged_outcomes::MergedListing;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::replays::{
     Erasure, INHERITED_PER_PAGE, OUTCOMES, Replays, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document,
     blocks_in, named, session_prefix, user_prefix,
 };
+
+/// A document then has about 100 KB.
+const BLOCKS_PER_DOCUMENT: usize = 500;
+
+/// One page of a listing.
+#[derive(Debug)]
+pub struct ListedOutcomes {
+    pub documents: Vec<Document>,
+    /// Absent at the end.
+    pub resume: Option<Bytes>,
+    /// Only at the end of what is certain. A listing of what is possible that is resumed from here leaves out what has been listed.
+    pub sequel: Option<Bytes>,
+}
 
 /// Where a listing goes on.
 #[derive(Serialize, Deserialize)]
@@ -25,13 +40,11 @@ pub(crate) enum Place {
     Lost(Option<i64>),
     /// After this `_id`, among the outcomes that were restored here.
     Inherited(String),
+    /// In all groups at once, which takes the place of `Group` once the upgrade to format 32 is finalised.
+    Merged(MergedListing),
 }
 
 impl Place {
-    pub(super) fn from_resume(resume: Option<Bytes>) -> Result<Self, Cause> {
-        resume.map_or(Ok(Self::Group(GroupId(0), None)), |bytes| decode(&bytes).map_err(|_| Self::refusal()))
-    }
-
     pub(crate) fn refusal() -> Cause {
         Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it")
     }
@@ -39,16 +52,35 @@ impl Place {
 
 impl Operation {
     /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
-    pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
+    pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<ListedOutcomes> {
         perform!(self, async {
-            let (time, admin) = (self.snapshot_time().ok(), Admin::of(&self.worker));
-            let (documents, next) = match Place::from_resume(resume)? {
+            let (time, admin, mut sequel) = (self.snapshot_time().ok(), Admin::of(&self.worker), None);
+            let place = self.place_from(resume, MergedListing::FOR_BACKUP).await?;
+            let (documents, next) = match place {
                 Place::Group(group, resume) => {
                     let (mut blocks, next) = self.list_in_group(group, resume, time).await?;
                     if time.is_none() {
                         blocks = admin.surely_whole(&blocks).await?;
                     }
                     (describe_sessions(&blocks, time.is_none()), next)
+                }
+                Place::Merged(mut listing) if time.is_some() => {
+                    let mut documents = describe_sessions(&self.list_merged(&mut listing, time).await?, false);
+                    if listing.has_ended() {
+                        // A restore takes the certain documents that begin a backup to be of one release. Inherited ones may not be.
+                        documents.extend(admin.describe_naming().await?);
+                    }
+                    (documents, Some(if listing.has_ended() { Place::Lost(None) } else { Place::Merged(listing) }))
+                }
+                Place::Merged(mut listing) => {
+                    let committed = self.list_merged(&mut listing, None).await?;
+                    let whole = admin.surely_whole(&committed).await?;
+                    if !have_same_commits(&whole, &committed) {
+                        listing.forget_marks();
+                    }
+                    let mut next = Some(listing);
+                    sequel = next.take_if(|it| it.has_ended()).and_then(MergedListing::into_sequel);
+                    (describe_sessions(&whole, true), next.map(Place::Merged))
                 }
                 place => {
                     let (mut documents, next) = admin.list_documents(place, time).await?;
@@ -58,8 +90,21 @@ impl Operation {
                     (documents, next)
                 }
             };
-            Ok(SnapshotPage { documents, resume: next.map(|place| encode(&place).into()) })
+            let [resume, sequel] = [next, sequel.map(Place::Merged)].map(|it| it.map(|place| encode(&place).into()));
+            Ok(ListedOutcomes { documents, resume, sequel })
         })
+    }
+
+    async fn place_from(&self, resume: Option<Bytes>, first: MergedListing) -> Result<Place, Cause> {
+        let place = resume.map(|bytes| decode(&bytes).map_err(|_| Place::refusal())).transpose()?;
+        let may_merge = async || Ok(VersionGate::PACKED_LEDGERS.is_open_at(self.worker.cluster_version().await?));
+        match place {
+            Some(Place::Merged(_)) if !may_merge().await? => Err(Place::refusal()),
+            Some(place) => Ok(place),
+            None => {
+                may_merge().await.map(|may| if may { Place::Merged(first) } else { Place::Group(GroupId(0), None) })
+            }
+        }
     }
 
     /// Keeps documents that `list_outcomes` gave. It may be repeated.
@@ -158,12 +203,23 @@ impl Operation {
     ) -> Result<Option<Bytes>> {
         self.read_only = false;
         perform!(self, async {
-            let (worker, place) = (&self.worker, Place::from_resume(resume)?);
+            let (worker, place) = (&self.worker, self.place_from(resume, MergedListing::ALONE).await?);
             let were_restored = matches!(place, Place::Inherited(_));
             let (listed, next) = match place {
                 Place::Group(group, resume) => {
                     let (blocks, next) = self.list_in_group(group, resume, None).await?;
                     (describe_sessions(&blocks, true), next.or(Some(Place::Inherited(String::new()))))
+                }
+                Place::Merged(mut listing) => {
+                    let listed = describe_sessions(&self.list_merged(&mut listing, None).await?, true);
+                    (
+                        listed,
+                        Some(if listing.has_ended() {
+                            Place::Inherited(String::new())
+                        } else {
+                            Place::Merged(listing)
+                        }),
+                    )
                 }
                 Place::Lost(_) => return Err(Place::refusal()),
                 Place::Inherited(after) => {
@@ -179,8 +235,8 @@ impl Operation {
             // This router may not have heard of the loss yet, nor of the numbers that the restore has just made old.
             worker.load_groups().await?;
             worker.recovery().refresh_loss_watermarks().await?;
-            let marks =
-                stream::iter(&listed).map(|listing| worker.mark_erased(listing, were_restored, backup, erasure));
+            let sessions = listed.chunk_by(|one, other| first_session(one) == first_session(other));
+            let marks = stream::iter(sessions).map(|some| worker.mark_erased(some, were_restored, backup, erasure));
             marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
             if next.is_none() {
                 Admin::of(worker).announce_erasure().await?;
@@ -219,7 +275,7 @@ impl Admin {
         time: Option<Timestamp>,
     ) -> Result<(Vec<Document>, Option<Place>), Cause> {
         Ok(match place {
-            Place::Group(..) => return Err(Place::refusal()),
+            Place::Group(..) | Place::Merged(_) => return Err(Place::refusal()),
             Place::Lost(after) => {
                 match self.recovery().list_loss_watermarks(after.map(|id| rawdoc! { "$gt": id })).await? {
                     Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
@@ -302,7 +358,18 @@ impl Admin {
 }
 
 fn describe_sessions(blocks: &[Outcomes], are_certain: bool) -> Vec<Document> {
-    blocks.chunk_by(|a, b| a.session == b.session).map(|blocks| describe_session(blocks, are_certain)).collect()
+    let parts = blocks.chunk_by(|a, b| a.session == b.session).flat_map(|blocks| blocks.chunks(BLOCKS_PER_DOCUMENT));
+    parts.map(|blocks| describe_session(blocks, are_certain)).collect()
+}
+
+pub(super) fn have_same_commits(some: &[Outcomes], others: &[Outcomes]) -> bool {
+    some.iter().map(|it| &it.bits).eq(others.iter().map(|it| &it.bits))
+}
+
+/// Of a listing's document.
+fn first_session(listing: &Document) -> Option<&[u8]> {
+    let first = trusted(listing).get_array("blocks").ok()?.get_document(0).ok()?;
+    Some(first.get_binary("session").ok()?.bytes)
 }
 
 pub(super) fn describe_session(blocks: &[Outcomes], are_certain: bool) -> Document {

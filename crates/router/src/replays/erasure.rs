@@ -66,30 +66,34 @@ impl Replays {
         self.count_of_restores(group, batches).await.map(drop)
     }
 
-    /// A listing that `was_restored` has no date, and a loss keeps no record of its numbers, so any of them may precede one.
+    /// For listings of one session. One that `was_restored` has no date, and a loss keeps no record of its numbers, so any of them
+    /// may precede one.
     pub(crate) async fn mark_erased(
         &self,
-        listing: &Document,
+        listings: &[Document],
         was_restored: bool,
         backup: &str,
         erasure: Erasure,
     ) -> Result<(), Cause> {
-        let blocks = blocks_in(listing)?;
-        let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
+        let listings = listings.iter().map(blocks_in).collect::<Result<Vec<_>, _>>()?;
+        let Some(session) = listings.iter().flatten().next().map(|block| block.session) else { return Ok(()) };
         let (spared, time) = match erasure {
             Erasure::All => (self.committed_in(backup, session).await?, self.tick()),
             Erasure::BeforeLoss(time) => (self.committed_in(backup, session).await?, time),
             Erasure::AllBeforeLoss(time) => (Vec::new(), time),
         };
-        let mut erased = Vec::new();
-        for block in blocks.iter().map(|block| without(block, &spared)) {
-            erased.push(match erasure {
-                Erasure::All => block,
-                _ if was_restored => transactions_in(&block),
-                _ => self.transactions_before_loss(block).await?,
-            });
+        for blocks in listings {
+            let mut erased = Vec::new();
+            for block in blocks.iter().map(|block| without(block, &spared)) {
+                erased.push(match erasure {
+                    Erasure::All => block,
+                    _ if was_restored => transactions_in(&block),
+                    _ => self.transactions_before_loss(block).await?,
+                });
+            }
+            self.store_mark(&erased, &erasure.describe(backup), time.0.cast_signed()).await?;
         }
-        self.store_mark(&erased, &erasure.describe(backup), time.0.cast_signed()).await
+        Ok(())
     }
 
     /// The marks that `backup` makes good, once it has been restored: those of all harm `since` its time, or with none only its own.
@@ -129,7 +133,7 @@ impl Replays {
         self.insert_in_catalog(OUTCOMES, mark).await.map(drop)
     }
 
-    /// What the backup is certain of.
+    /// What the backup is certain of, in the order of the numbers.
     async fn committed_in(&self, backup: &str, session: SessionId) -> Result<Vec<Outcomes>, Cause> {
         let mut committed = Vec::new();
         for name in self.names_in_ledgers(session) {
@@ -141,6 +145,7 @@ impl Replays {
                 }
             }
         }
+        committed.sort_by_key(|block| block.first);
         Ok(committed)
     }
 
@@ -207,10 +212,11 @@ fn transactions_in(block: &Outcomes) -> Outcomes {
     without(block, &[Outcomes { bits: block.written.clone(), ..block.clone() }])
 }
 
-/// The numbers of `block` that none of `others` has.
+/// The numbers of `block` that none of `others` has. Those are in order.
 fn without(block: &Outcomes, others: &[Outcomes]) -> Outcomes {
     let mut bits = block.bits.to_vec();
-    for other in others.iter().filter(|other| other.first == block.first) {
+    let later = &others[others.partition_point(|other| other.first < block.first)..];
+    for other in later.iter().take_while(|other| other.first == block.first) {
         bits.iter_mut().zip(&other.bits).for_each(|(byte, theirs)| *byte &= !theirs);
     }
     Outcomes { bits: bits.into(), ..block.clone() }

@@ -153,7 +153,12 @@ impl Routing {
         filter: RawDocumentBuf,
         change: RawDocumentBuf,
     ) -> Result<(), Cause> {
-        self.write_catalog(collection, update(filter, change, true)).await.map(drop)
+        let mut change = update(filter, change, true);
+        if let Change::Update { image, .. } = &mut change {
+            // Its receipt would keep a copy of the document, which nobody reads.
+            *image = None;
+        }
+        self.write_catalog(collection, change).await.map(drop)
     }
 
     /// The first few, by `_id`.

@@ -49,6 +49,7 @@ mod one_round;
 mod orders;
 mod outages;
 mod outcome_logs;
+mod packs;
 mod permits;
 mod precommitted;
 mod reads;

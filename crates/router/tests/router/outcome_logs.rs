@@ -6,7 +6,7 @@ use std::time::Duration;
 use bson::{RawDocument, rawdoc};
 use bytes::Bytes;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, SessionId, TransactionId};
+use waybill_protocol::{Document, Fates, GroupId, Pack, SessionId, TransactionId};
 use waybill_router::{Erasure, OutcomesPage, RangeChoice, RemovalState};
 
 use crate::client::*;
@@ -25,7 +25,7 @@ struct Follower {
 }
 
 impl Follower {
-    /// Gives how many blocks and documents it was sent.
+    /// Gives how many packs and documents it was sent.
     fn catch_up(&mut self, cluster: &mut Cluster) -> Result<usize, Code> {
         let outline = cluster.run(1, async |it| it.begin().await?.outline_outcomes().await).unwrap().unwrap();
         let mut sent = 0;
@@ -59,11 +59,13 @@ impl Follower {
     }
 }
 
-fn commits_in(block: &RawDocument) -> Vec<Commit> {
-    let [session, bits, written] = ["session", "bits", "written"].map(|name| block.get_binary(name).unwrap().bytes);
-    let has = |bytes: &[u8], place: usize| bytes.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1);
-    let (session, first) = (SessionId(session.try_into().unwrap()), block.get_i64("first").unwrap() as u64);
-    (0..512).filter(|&it| has(bits, it)).map(|it| (session, first + it as u64, has(written, it))).collect()
+fn commits_in(listed: &RawDocument) -> Vec<Commit> {
+    let [session, pack] = ["session", "pack"].map(|name| listed.get_binary(name).unwrap().bytes);
+    let (session, first) = (SessionId(session.try_into().unwrap()), listed.get_i64("first").unwrap() as u64);
+    let of_block = |(place, fates): (u64, Fates)| {
+        fates.committed.places().map(move |it| (session, first + 512 * place + it, fates.written.contains(it)))
+    };
+    Pack::from_bytes(pack).unwrap().blocks().flat_map(of_block).collect()
 }
 
 fn write(cluster: &mut Cluster, session: u32, number: u64, site: i32) {
@@ -83,7 +85,8 @@ fn a_follower_is_sent_only_what_has_changed_however_old_the_ledger_is() {
     let sent = [6, 600].map(|blocks| {
         let (mut cluster, mut follower) = (Cluster::with_stock(), Follower::default());
         (0..blocks).for_each(|block| write(&mut cluster, 1, 512 * block, 1));
-        assert!(follower.catch_up(&mut cluster).unwrap() >= blocks as usize);
+        follower.catch_up(&mut cluster).unwrap();
+        assert_eq!(follower.commits.iter().filter(|it| it.0 == id(1).session).count(), blocks as usize);
         (1..20).for_each(|number| write(&mut cluster, 1, 512 * blocks + number, 1));
         assert_eq!(cluster.rows(G1, waybill_storage::Table::Records, b"J"), 2, "one block is logged once");
         elect_all(&mut cluster, &[G0, G1, GroupId::CATALOG]);

@@ -84,4 +84,7 @@ pub struct ShardCounters {
     /// Pages of changes that routers have read.
     #[serde(default)]
     pub change_pages: u64,
+    /// Rows of statuses from before format 32 that have been packed.
+    #[serde(default)]
+    pub ledger_rows_packed: u64,
 }

@@ -6,12 +6,14 @@ use std::time::Duration;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table, VersionKind, version_key};
 
+use crate::admission::Background;
 use crate::base::halt::damaged;
 use crate::base::keys::{self, DocumentKey};
 use crate::data::Data;
 use crate::env::Env;
 use crate::jobs::Jobs;
 use crate::ledger::Ledger;
+use crate::ledger::packing::PackingStep;
 use crate::log::Log;
 use crate::log::marks::Marks;
 use crate::migration::Migrations;
@@ -54,7 +56,32 @@ impl Jobs {
         if ledger.retire_idle_sessions(env, log, store)? {
             self.hurry_upkeep(env);
         }
+        self.pack_ledger(env, log, ledger, scheduler, store)?;
         self.remove_deleted(env, log, data, store)
+    }
+
+    /// Takes one step. An idle primary takes the next one sooner.
+    fn pack_ledger(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+    ) -> Result<(), StoreError> {
+        let Some(from) = ledger.next_to_pack(log.view(store))? else { return Ok(()) };
+        if !env.admits_step(Background::Sweep, log.store_lag()) {
+            return Ok(());
+        }
+        let rows = env.slice_rows() as usize;
+        let read = |store: &dyn Store| PackingStep::read(log.view(store), &from, rows);
+        if let Some(step) = scheduler.read_step(store, &from, rows, env.now().instant, read)? {
+            ledger.store_packing_step(env, log, step);
+        }
+        if !env.is_busy() && ledger.next_to_pack(log.view(store))?.is_some() {
+            self.hurry_upkeep(env);
+        }
+        Ok(())
     }
 
     fn hurry_upkeep(&mut self, env: &Env) {

@@ -1,8 +1,7 @@
 //! The fates of a run of one session's numbers, a few bits for each.
 
 use serde::{Deserialize, Serialize};
-
-pub(super) const BLOCK_NUMBERS: u64 = 512;
+use waybill_protocol::{BLOCK_NUMBERS, Bitmap, Fates, Pack};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Block {
@@ -40,8 +39,23 @@ impl Block {
         self.committed.insert(number);
     }
 
+    pub(super) fn fates(&self) -> Fates {
+        let [committed, written, refused, vetoed, abstained] =
+            [&self.committed, &self.written, &self.refused, &self.vetoed, &self.abstained]
+                .map(|bits| Bitmap::from_bytes(&bits.0));
+        Fates { committed, written, refused, vetoed, abstained }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         [&self.committed, &self.refused, &self.vetoed, &self.abstained].iter().all(|bits| bits.0.is_empty())
+    }
+}
+
+impl From<Fates> for Block {
+    fn from(Fates { committed, written, refused, vetoed, abstained }: Fates) -> Self {
+        let [committed, written, refused, vetoed, abstained] =
+            [committed, written, refused, vetoed, abstained].map(|bitmap| Bits(bitmap.to_vec()));
+        Self { committed, written, refused, vetoed, abstained }
     }
 }
 
@@ -76,6 +90,14 @@ impl Bits {
             *byte &= !bit;
         }
     }
+}
+
+/// It has a set of each form.
+pub(crate) fn sample_pack() -> Pack {
+    let (committed, written, refused) = (Bitmap::from_iter([0, 9, 300]), Bitmap::from_iter([9]), (0..200).collect());
+    let mut pack = Pack::of_block(33, &Fates { committed, written, ..Fates::default() });
+    pack.set(35, &Fates { refused, vetoed: written, abstained: committed, ..Fates::default() });
+    pack
 }
 
 pub(crate) fn sample_bits(numbers: &[u64]) -> Vec<u8> {

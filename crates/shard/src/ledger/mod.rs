@@ -7,17 +7,20 @@
 
 pub(crate) mod block;
 pub(crate) mod claim_replicas;
+mod closed_blocks;
 mod epoch;
 mod fates;
-pub(crate) mod kept;
+mod kept;
 pub(crate) mod live_sessions;
 pub(crate) mod namesakes;
 pub(crate) mod outcomes;
+pub(crate) mod packing;
 pub(crate) mod passed_on;
 mod receipt_rows;
 pub(crate) mod receipts;
 pub(crate) mod sessions;
 
+use bytes::Bytes;
 use waybill_protocol::{
     CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRows, Recipient, SessionId, Timestamp,
 };
@@ -44,6 +47,8 @@ pub(crate) struct Ledger {
     common_changes: u64,
     /// The cost of reading sessions and their receipts. Only long batches' receipts and large documents come to any.
     uncounted_rows: usize,
+    /// The key of the first loose row that has yet to be packed.
+    loose_from: Bytes,
     passed_on: PassedOn,
     retirement: Retirement,
     claim_replicas: ClaimReplicas,
@@ -59,6 +64,9 @@ impl Ledger {
             large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
             common_changes: 0,
             uncounted_rows: 0,
+            loose_from: store
+                .get(Table::Records, keys::LOOSE_FROM)?
+                .map_or(Ok(Bytes::from_static(keys::LOOSE_BLOCKS[0])), |row| decode_row(&row))?,
             passed_on: PassedOn::load(store)?,
             retirement: Retirement::default(),
             claim_replicas: ClaimReplicas::load(env, store)?,

@@ -2,32 +2,109 @@
 //! group.
 //!
 //! Invariant: a listing that is made while the group works misses no number that was committed or prepared when it
-//! began. A fate moves only from a prepare record to a live session's row, from there to an idle one's, and from either
-//! to a block of its own, where it stays. So they are listed in that order.
+//! began. A fate moves only from a prepare record to a live session's row, from there to an idle one's, from either to a
+//! loose row, and from any of them to a pack, where it stays. So they are listed in that order.
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::request::OutcomeChanges;
-use waybill_protocol::{Outcomes, Records, SessionId, TransactionId};
+use waybill_protocol::request::{LedgerPart, LedgerPlace, OutcomeChanges};
+use waybill_protocol::{BLOCK_NUMBERS, Outcomes, PACK_BLOCKS, PackedOutcomes, Records, SessionId, TransactionId};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
-use crate::base::halt::{Result, damaged, decode_row, fail};
+use crate::base::halt::{Halt, Result, damaged, decode_row, fail};
 use crate::base::keys;
 use crate::env::Env;
-use crate::ledger::block::{BLOCK_NUMBERS, Block};
+use crate::ledger::Ledger;
+use crate::ledger::closed_blocks::{ClosedBlocks, may_pack, outcomes_in_row, stored_pack};
 use crate::ledger::sessions::{Head, stored_head};
 use crate::log::Log;
 use crate::log::outcome_log::ChangedOutcome;
 use crate::log::overlay::View;
 
-pub(crate) const KINDS: [u8; 3] = [b's', b'x', b'l'];
-const SESSION_KINDS: [u8; 2] = [b's', b'x'];
+/// The first byte of the keys of each `LedgerPart`.
+const KINDS: [u8; 4] = [b's', b'x', keys::LOOSE_BLOCKS[0][0], keys::PACKS[0]];
 const ROWS_PER_PAGE: usize = 500;
+/// The thread may have to wait for these to come from the disk.
+pub(super) const PAGE_BYTES: usize = 64 << 10;
+
+impl Ledger {
+    /// One page, which stays within one part of the ledger.
+    pub(crate) fn list_packs(
+        &self,
+        env: &mut Env,
+        view: View<'_>,
+        from: LedgerPlace,
+        until: LedgerPlace,
+    ) -> Result<(Vec<PackedOutcomes>, LedgerPlace)> {
+        let until = until.min(from.part.end());
+        let kind = KINDS.get(from.part as usize).filter(|_| from < until).ok_or_else(no_place)?;
+        let (start, end) = (key_at(from), if until.part == from.part { key_at(until) } else { vec![kind + 1] });
+        let (packs, next) = self.packs_between(env, view, &start, &end)?;
+        Ok((packs, next.map_or(Ok(until), |key| place_of(from.part, &key))?))
+    }
+
+    /// As format 31 lists them.
+    pub(crate) fn list_blocks(
+        &self,
+        env: &mut Env,
+        view: View<'_>,
+        resume: Option<&[u8]>,
+    ) -> Result<(Vec<Outcomes>, Option<Bytes>)> {
+        // A successor of format 31 would refuse a place among the packs.
+        let kinds = if may_pack(view)? { &KINDS[..] } else { &KINDS[..LedgerPart::Packs as usize] };
+        let (start, end, later) = part_from(kinds, resume)?;
+        let (packs, next) = self.packs_between(env, view, start, &end)?;
+        Ok((packs.iter().flat_map(PackedOutcomes::unpack).collect(), next.or(later)))
+    }
+
+    /// Also gives the key at which the next page begins, if there is one. That is never within a pack's worth of loose rows.
+    fn packs_between(
+        &self,
+        env: &mut Env,
+        view: View<'_>,
+        start: &[u8],
+        end: &[u8],
+    ) -> Result<(Vec<PackedOutcomes>, Option<Bytes>), StoreError> {
+        let (start, mut packs, mut bytes) = (self.past_packed_rows(start), Vec::<PackedOutcomes>::new(), 0);
+        let (mut next, end) = (None, end.max(start));
+        let mut rows = view.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
+        while start < end && rows.advance()? {
+            let found = match keys::session_of(rows.key()) {
+                Some(session) => in_head(session, &decode_row(rows.value())?),
+                None => outcomes_in_row(rows.key(), rows.value())?,
+            };
+            let is_full = packs.len() >= ROWS_PER_PAGE || bytes >= PAGE_BYTES;
+            if is_full && packs.last().is_some_and(|last| (last.session, last.index) != (found.session, found.index)) {
+                next = Some(Bytes::copy_from_slice(rows.key()));
+                break;
+            }
+            bytes += found.pack.as_bytes().len();
+            packs.push(found);
+        }
+        env.charge(packs.len());
+        packs.retain(|found| !found.pack.is_empty());
+        Ok((packs, next))
+    }
+
+    /// A listing that would begin at this key need not read the loose rows that are in packs, since those come later.
+    pub(super) fn past_packed_rows<'a>(&'a self, start: &'a [u8]) -> &'a [u8] {
+        if start.starts_with(keys::LOOSE_BLOCKS[0]) { start.max(&self.loose_from[..]) } else { start }
+    }
+}
 
 pub(crate) fn list_highest(env: &mut Env, log: &Log, store: &dyn Store, resume: Option<&[u8]>) -> Result<Records> {
-    let mut numbers = Vec::new();
-    let note = |key: &[u8], row: &[u8]| highest_in_row(key, row).map(|highest| numbers.push(highest));
-    let resume = walk_ledger(env, log, store, &SESSION_KINDS, resume, note)?;
+    let (start, end, mut resume) = part_from(&KINDS[..LedgerPart::LooseBlocks as usize], resume)?;
+    let scan = Scan { table: Table::Records, start, end: &end, reverse: false, one_document: false };
+    let (mut rows, mut numbers) = (log.view(store).scan(scan), Vec::new());
+    while rows.advance()? {
+        if numbers.len() == ROWS_PER_PAGE {
+            resume = Some(Bytes::copy_from_slice(rows.key()));
+            break;
+        }
+        let session = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
+        numbers.push((session, decode_row::<Head>(rows.value())?.highest));
+    }
+    env.charge(numbers.len());
     Ok(Records::Highest { numbers, resume })
 }
 
@@ -44,73 +121,57 @@ pub(crate) fn list_changes(
     }
     log.note_reading_of_outcomes(env);
     let (view, end) = (log.view(store), log.outcome_log().end());
-    let (from, mut blocks, mut documents) = (since.unwrap_or(end), Vec::new(), Vec::new());
+    let (from, mut packs, mut documents) = (since.unwrap_or(end), Vec::new(), Vec::new());
     let next = end.min(from + ROWS_PER_PAGE as u64);
     for changed in log.outcome_log().rows(view, from, next)? {
         match changed {
-            ChangedOutcome::Block(session, place) => blocks.push(committed_in_block(view, session, place)?),
+            ChangedOutcome::Block(session, block) => packs.push(in_block(view, session, block)?),
+            ChangedOutcome::Pack(session, index) => {
+                packs.push(PackedOutcomes { session, index, pack: stored_pack(view, session, index)? })
+            }
             ChangedOutcome::Document(document) => documents.push(document),
         }
     }
-    env.charge(2 * blocks.len() + documents.len());
-    blocks.retain(|block| !block.bits.is_empty());
-    Ok(Some(OutcomeChanges { prepared, blocks, documents, next, has_more: next < end }))
+    env.charge(2 * packs.len() + documents.len());
+    packs.retain(|found| !found.pack.is_empty());
+    Ok(Some(OutcomeChanges { prepared, packs, documents, next, has_more: next < end }))
 }
 
-fn committed_in_block(view: View<'_>, session: SessionId, place: u64) -> Result<Outcomes, StoreError> {
-    let block = match stored_head(view, session)?.filter(|head| head.highest / BLOCK_NUMBERS == place) {
-        Some(head) => head.block,
-        None => view.record(&keys::ledger(session, place))?.unwrap_or_default(),
-    };
-    Ok(committed_in(session, place, block))
+fn in_block(view: View<'_>, session: SessionId, block: u64) -> Result<PackedOutcomes, StoreError> {
+    Ok(match stored_head(view, session)?.filter(|head| head.highest / BLOCK_NUMBERS == block) {
+        Some(head) => in_head(session, &head),
+        None => PackedOutcomes::of_block(session, block, &ClosedBlocks::default().read(view, session, block)?.fates()),
+    })
 }
 
-fn committed_in(session: SessionId, place: u64, block: Block) -> Outcomes {
-    let (bits, written) = (block.committed.0.into(), block.written.0.into());
-    Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits, written }
+fn in_head(session: SessionId, head: &Head) -> PackedOutcomes {
+    PackedOutcomes::of_block(session, head.highest / BLOCK_NUMBERS, &head.block.fates())
 }
 
-/// Visits one page of the rows of these kinds, and returns where the next begins.
-pub(crate) fn walk_ledger(
-    env: &mut Env,
-    log: &Log,
-    store: &dyn Store,
-    kinds: &[u8],
-    resume: Option<&[u8]>,
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), StoreError>,
-) -> Result<Option<Bytes>> {
+/// What is left of the kind of row that `resume` is among, and where the next kind begins.
+pub(super) fn part_from<'a>(kinds: &'a [u8], resume: Option<&'a [u8]>) -> Result<(&'a [u8], [u8; 1], Option<Bytes>)> {
     let start = resume.unwrap_or(&kinds[..1]);
-    let place = kinds.iter().position(|kind| start.first() == Some(kind));
-    let place = place.ok_or_else(|| fail(Code::BadValue, "that is no place in a listing of outcomes"))?;
-    let (view, end) = (log.view(store), [kinds[place] + 1]);
-    let mut rows = view.scan(Scan { table: Table::Records, start, end: &end, reverse: false, one_document: false });
-    let (mut count, mut resume) = (0, kinds.get(place + 1).map(|&kind| Bytes::from(vec![kind])));
-    while rows.advance()? {
-        if count == ROWS_PER_PAGE {
-            resume = Some(Bytes::copy_from_slice(rows.key()));
-            break;
-        }
-        count += 1;
-        visit(rows.key(), rows.value())?;
+    let place = kinds.iter().position(|kind| start.first() == Some(kind)).ok_or_else(no_place)?;
+    Ok((start, [kinds[place] + 1], kinds.get(place + 1).map(|&kind| Bytes::from(vec![kind]))))
+}
+
+/// It is empty for the end of the ledger.
+fn key_at(LedgerPlace { part, session, index }: LedgerPlace) -> Vec<u8> {
+    match part {
+        LedgerPart::LiveSessions => keys::session(session),
+        LedgerPart::IdleSessions => keys::idle_session(session),
+        LedgerPart::LooseBlocks => keys::ledger(session, index.saturating_mul(PACK_BLOCKS)),
+        LedgerPart::Packs => keys::pack(session, index),
+        LedgerPart::End => Vec::new(),
     }
-    env.charge(count);
-    Ok(resume)
 }
 
-/// Of a session's row, or of one of its blocks.
-pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, StoreError> {
-    let (session, place, block) = match keys::session_of(key) {
-        Some(session) => decode_row::<Head>(row).map(|head| (session, head.highest / BLOCK_NUMBERS, head.block))?,
-        None => {
-            let named = key.get(..17).and_then(keys::session_of).zip(keys::block_of(key));
-            let (session, place) = named.ok_or_else(|| damaged("a ledger's key"))?;
-            (session, place, decode_row(row)?)
-        }
-    };
-    Ok(committed_in(session, place, block))
+fn place_of(part: LedgerPart, key: &[u8]) -> Result<LedgerPlace, StoreError> {
+    let named = key.get(..17).and_then(keys::session_of).zip(keys::block_of(key));
+    let (session, number) = named.ok_or_else(|| damaged("a ledger's key"))?;
+    Ok(LedgerPlace::of(part, session, if part == LedgerPart::LooseBlocks { number / PACK_BLOCKS } else { number }))
 }
 
-/// Of a session's row, live or idle.
-pub(crate) fn highest_in_row(key: &[u8], row: &[u8]) -> Result<(SessionId, u64), StoreError> {
-    Ok((keys::session_of(key).ok_or_else(|| damaged("a session's key"))?, decode_row::<Head>(row)?.highest))
+fn no_place() -> Halt {
+    fail(Code::BadValue, "that is no place in a listing of outcomes")
 }

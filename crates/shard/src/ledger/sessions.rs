@@ -1,7 +1,7 @@
 //! What became of each session's transactions and retryable writes in this group.
 //!
-//! Invariant: a number's fate never changes once it has one, and is never forgotten. It costs a bit: the ledger keeps
-//! numbers in blocks, and the block in use shares a row with the latest receipts, so that a write updates one row.
+//! Invariant: a number's fate never changes once it has one, and is never forgotten. The ledger keeps numbers in blocks. The
+//! block in use shares a row with the latest receipts, so that a write updates one row. The others are in `closed_blocks`.
 //! The one exception: a transaction that was prepared before a write's receipts came turns `Written` into `Committed`.
 //!
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
@@ -12,12 +12,13 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp};
-use waybill_storage::{Scan, Store, StoreError, Table};
+use waybill_protocol::{BLOCK_NUMBERS, LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp};
+use waybill_storage::{Store, StoreError};
 
-use crate::base::halt::{damaged, decode_row};
+use crate::base::halt::decode_row;
 use crate::base::keys;
-use crate::ledger::block::{BLOCK_NUMBERS, Block};
+use crate::ledger::block::Block;
+use crate::ledger::closed_blocks::{ClosedBlocks, refusals_after};
 use crate::ledger::receipt_rows::ReceiptRows;
 use crate::ledger::receipts::{ReceiptBytes, Receipts, any_applied, first_from, results};
 use crate::log::Log;
@@ -43,6 +44,7 @@ pub(crate) struct Session {
     pub(super) head: Head,
     /// The receipts of `head.highest` that no longer share its row.
     pub(super) earlier_receipts: ReceiptRows,
+    pub(super) closed_blocks: ClosedBlocks,
     /// Its number or its receipts have changed since it was taken out.
     pub(super) is_changed: bool,
     /// Whether its `anyones` has a row, and the count of `Ledger::common_changes` at which that was so.
@@ -74,7 +76,8 @@ impl Session {
         head.receipts.sort_by_key(|&(statement, _)| statement);
         *cost += ReceiptBytes::cost_of_reading(&head.receipts);
         let earlier_receipts = ReceiptRows::load(view, id, head.earlier_receipt_rows, cost)?;
-        Ok(Self { id, head, earlier_receipts, is_changed: false, has_common_row: None })
+        let closed_blocks = ClosedBlocks::default();
+        Ok(Self { id, head, earlier_receipts, closed_blocks, is_changed: false, has_common_row: None })
     }
 
     pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
@@ -128,7 +131,7 @@ impl Session {
 
     pub(super) fn memory_bytes(&self) -> usize {
         let latest = ReceiptBytes::default().and(results(&self.head.receipts));
-        size_of::<Session>() + latest.total() + self.earlier_receipts.memory_bytes()
+        size_of::<Session>() + latest.total() + self.earlier_receipts.memory_bytes() + self.closed_blocks.memory_bytes()
     }
 
     /// Of reading its receipts, since the last call. The ledger counts what is left when it is put back.
@@ -247,13 +250,7 @@ impl Session {
         let mut numbers: Vec<_> =
             self.head.block.refused.numbers(first).filter(|&it| it >= self.head.highest).collect();
         if last > first {
-            let (start, end) = (keys::ledger(self.id, first + 1), keys::ledger(self.id, last + 1));
-            let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
-            let mut rows = view.scan(scan);
-            while numbers.len() < REFUSALS_PASSED_MAX && rows.advance()? {
-                let block = keys::block_of(rows.key()).ok_or_else(|| damaged("a ledger's key"))?;
-                numbers.extend(decode_row::<Block>(rows.value())?.refused.numbers(block));
-            }
+            numbers.extend(refusals_after(view, self.id, [first, last], REFUSALS_PASSED_MAX)?);
         }
         numbers.truncate(REFUSALS_PASSED_MAX);
         Ok(numbers)
@@ -417,7 +414,7 @@ impl Session {
             let next = self.stored_block(log.view(store), number)?;
             let last = std::mem::replace(&mut self.head.block, next);
             if !last.is_empty() {
-                log.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
+                self.closed_blocks.write(store, log, self.id, self.head.highest / BLOCK_NUMBERS, &last)?;
             }
         }
         self.drop_receipts(log);
@@ -446,7 +443,7 @@ impl Session {
         } else {
             let mut block = self.stored_block(log.view(store), number)?;
             block.change(number, change);
-            log.put_record(keys::ledger(self.id, number / BLOCK_NUMBERS), &block);
+            self.closed_blocks.write(store, log, self.id, number / BLOCK_NUMBERS, &block)?;
         }
         Ok(())
     }
@@ -456,7 +453,7 @@ impl Session {
     }
 
     fn stored_block(&self, view: View<'_>, number: u64) -> Result<Block, StoreError> {
-        Ok(view.record(&keys::ledger(self.id, number / BLOCK_NUMBERS))?.unwrap_or_default())
+        self.closed_blocks.read(view, self.id, number / BLOCK_NUMBERS)
     }
 }
 

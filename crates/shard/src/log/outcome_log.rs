@@ -43,6 +43,8 @@ pub(crate) enum ChangedOutcome {
     /// Some number in this block of the session's has committed.
     Block(SessionId, u64),
     Document(ChangedDocument),
+    /// This pack of the session's has come from a removed group.
+    Pack(SessionId, u64),
 }
 
 impl OutcomeLog {

@@ -15,7 +15,6 @@ use crate::ledger::Ledger;
 use crate::ledger::claim_replicas::{claiming_namesakes, claims_of};
 use crate::ledger::live_sessions::{self, is_for};
 use crate::ledger::namesakes::committed_namesakes;
-use crate::ledger::outcomes::{self, KINDS, committed_in_row};
 use crate::ledger::sessions::Fate;
 use crate::log::Log;
 use crate::log::safety::Safety;
@@ -122,6 +121,7 @@ fn glimpse(
 pub(super) fn list_outcomes(
     env: &mut Env,
     log: &Log,
+    ledger: &Ledger,
     txns: &Transactions,
     store: &dyn Store,
     with_prepared: bool,
@@ -129,10 +129,8 @@ pub(super) fn list_outcomes(
 ) -> Result<Records> {
     let prepared = txns.prepared().iter().filter(|_| with_prepared && resume.is_none());
     let mut blocks: Vec<_> = prepared.map(|prepared| Outcomes::only(prepared.participant_list.id)).collect();
-    let resume = outcomes::walk_ledger(env, log, store, &KINDS, resume, |key, row| {
-        blocks.extend(Some(committed_in_row(key, row)?).filter(|block| !block.bits.is_empty()));
-        Ok(())
-    })?;
+    let (committed, resume) = ledger.list_blocks(env, log.view(store), resume)?;
+    blocks.extend(committed);
     Ok(Records::Outcomes { blocks, resume })
 }
 

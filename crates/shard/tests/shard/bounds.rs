@@ -300,3 +300,51 @@ fn a_precommit_record_is_answered_once_replicated_and_leaves_no_row_however_it_e
         assert_eq!(records(&primary, b'q'), 0, "after {decision:?}");
     }
 }
+
+/// One session's writes, as one of sixty groups sees them: a write of the main job reaches 1.3. Gives their IDs.
+fn age(primary: &mut Primary, numbers: u64) -> Vec<TransactionId> {
+    let (first, mut dice) = (primary.fresh_id(), 1_u64);
+    let mut is_here = move |_: &u64| {
+        dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (dice >> 33) % 600 < 13
+    };
+    let ids = Vec::from_iter((0..numbers).filter(&mut is_here).map(|number| TransactionId { number, ..first }));
+    for &id in &ids {
+        let scope = WriteScope::Alone { id, floor: Timestamp::ZERO };
+        result(primary.call(primary.write_request(scope, Change::Insert(bytes(rawdoc! { "_id": id.number as i64 })))));
+    }
+    ids
+}
+
+fn ledger_bytes(primary: &Primary) -> usize {
+    let bytes_of = |kind: u8| {
+        let (start, end) = (&[kind], &[kind + 1]);
+        let mut rows =
+            primary.store.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
+        std::iter::from_fn(|| rows.advance().unwrap().then(|| rows.key().len() + rows.value().len())).sum::<usize>()
+    };
+    bytes_of(b'l') + bytes_of(b'M')
+}
+
+#[test]
+fn sixty_groups_keep_under_two_bytes_for_a_write_and_pack_an_old_ledger_in_slices() {
+    const NUMBERS: u64 = 100_000;
+    let config = ShardConfig { required_format: NEWEST_FORMAT, rows_per_turn: 10, ..ShardConfig::default() };
+    let [mut old, mut new] = [(); 2].map(|()| Primary::new(config.clone()));
+    new.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    let [ids, _] = [&mut old, &mut new].map(|primary| age(primary, NUMBERS));
+    let per_write = |primary: &Primary| 60.0 * ledger_bytes(primary) as f64 / NUMBERS as f64;
+    assert!(per_write(&old) > 15.0 && per_write(&new) < 2.0, "{} and {}", per_write(&old), per_write(&new));
+
+    old.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    let (loose, mut packed) = (records(&old, b'l') as u64, 0);
+    while records(&old, b'l') > 0 {
+        old.pass(1);
+        let now = old.shard.status().counters.ledger_rows_packed;
+        assert!(now - std::mem::replace(&mut packed, now) <= 10);
+    }
+    assert_eq!((packed, ledger_bytes(&old)), (loose, ledger_bytes(&new)));
+    old.fail_over();
+    assert!(ids.iter().all(|&id| vote(old.call(request::Poll { id, attempt: None })) == Vote::Written));
+    assert_eq!(old.shard.status().counters.ledger_rows_packed, 0);
+}

@@ -103,8 +103,9 @@ impl Driver {
     }
 
     pub(crate) fn next_id(&mut self) -> TransactionId {
-        // A jump stands for a long-lived session's many numbers.
-        self.session.number += if self.dice.chance(0.02) { 500 } else { 1 };
+        // A jump stands for a long-lived session's many numbers. Some sessions' reach into another pack of the ledger.
+        let jump = if self.session.session.0[0].is_multiple_of(4) { 9000 } else { 500 };
+        self.session.number += if self.dice.chance(0.02) { jump } else { 1 };
         self.session
     }
 

@@ -6,7 +6,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 use waybill_catalog::{Action, STAGING_DATABASE, database_of};
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Erasure, Operation, Permit, Result, SnapshotPage};
+use waybill_router::{CollectionInfo, Erasure, ListedOutcomes, Operation, Permit, Result, SnapshotPage};
 
 use super::reads::listing_cursor_option;
 use crate::call::{Call, check_database};
@@ -135,10 +135,13 @@ pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operati
     Ok(())
 }
 
-/// `{listOutcomes: 1}` gives what has committed. With read concern snapshot, it gives all that may have by that time.
+/// `{listOutcomes: 1}` gives what has committed. With read concern snapshot, it gives all that may have by that time, or
+/// from the first listing's `sequel` on only what that lacked.
 pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let resume = take_resume(call)?;
-    reply_with_page(call, &operation.list_outcomes(resume).await?);
+    let ListedOutcomes { documents, resume, sequel } = operation.list_outcomes(resume).await?;
+    reply_with_page(call, &SnapshotPage { documents, resume });
+    sequel.iter().for_each(|sequel| _ = call.reply.binary("sequel", sequel));
     Ok(())
 }
 

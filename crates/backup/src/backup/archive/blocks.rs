@@ -1,21 +1,21 @@
-//! Merging the blocks that segments have listed, so that a restore writes each once, however many groups and segments had it.
+//! Merging the packs that segments have listed, so that a restore writes each block once, however many groups and segments had it.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
-use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_protocol::SessionId;
+use bson::{Binary, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_protocol::{BLOCK_NUMBERS, Bitmap, Fates, PACK_BLOCKS, Pack, SessionId};
 
-use super::outcomes::{Ids, places_of, restated, session_prefix, start_of};
+use super::outcomes::{Ids, restated, session_prefix, start_of};
 
-const BLOCK_BYTES: usize = 64;
-const BLOCKS_PER_DOCUMENT: usize = 500;
+const PACKS_PER_DOCUMENT: usize = 15;
 
-/// By the session, and the first number in the block.
+/// By the session, and the first number in the pack. Each says whether it is certain. They stay packed until they are written.
 #[derive(Default)]
-pub(super) struct MergedBlocks(BTreeMap<(SessionId, u64), Block>);
+pub(super) struct MergedBlocks(BTreeMap<(SessionId, u64), Vec<(Pack, bool)>>);
 
+#[derive(Clone, Copy, Default)]
 struct Block {
     certain: Numbers,
     /// These include the certain ones.
@@ -23,78 +23,81 @@ struct Block {
 }
 
 /// A number is in both if one group has committed it for a transaction, and another for a retryable write.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Numbers {
-    transactions: [u8; BLOCK_BYTES],
-    writes: [u8; BLOCK_BYTES],
+    transactions: Bitmap,
+    writes: Bitmap,
 }
 
 impl MergedBlocks {
     pub(super) fn add(&mut self, listed: &RawDocument, is_certain: bool) -> Result<()> {
-        let block =
-            self.0.entry(start_of(listed)?).or_insert(Block { certain: Numbers::NONE, possible: Numbers::NONE });
-        let (bits, written) = (listed.get_binary("bits")?.bytes, listed.get_binary("written")?.bytes);
-        ensure!(bits.len() <= BLOCK_BYTES, "a malformed block");
-        block.possible.add(bits, written);
-        if is_certain {
-            block.certain.add(bits, written);
-        }
+        let pack = Pack::from_bytes(listed.get_binary("pack")?.bytes).context("a malformed pack of outcomes")?;
+        self.0.entry(start_of(listed)?).or_default().push((pack, is_certain));
         Ok(())
     }
 
     /// The events show that the `whole` IDs are restored, and that the `absent` transactions are not.
-    pub(super) fn into_documents(mut self, whole: &Ids, absent: &Ids) -> Vec<RawDocumentBuf> {
-        for (&start, Block { certain, possible }) in &mut self.0 {
-            for (byte, bit) in places_of(absent, start, BLOCK_BYTES) {
-                possible.transactions[byte] &= !bit;
-            }
-            for (byte, bit) in places_of(whole, start, BLOCK_BYTES) {
-                certain.transactions[byte] |= possible.transactions[byte] & bit;
-                certain.writes[byte] |= possible.writes[byte] & bit;
-            }
-        }
-        let (blocks, mut documents) = (Vec::from_iter(&self.0), Vec::new());
-        let sessions = blocks.chunk_by(|((one, _), _), ((other, _), _)| one == other);
-        for some in sessions.flat_map(|of_session| of_session.chunks(BLOCKS_PER_DOCUMENT)) {
-            let prefix = session_prefix(some[0].0.0);
-            let possible = some.iter().map(|(place, block)| block.possible.to_document(**place));
-            documents.push(restated(&prefix, false, possible.collect()));
-            let certain = some.iter().filter(|(_, block)| !block.certain.bits().is_empty());
-            let certain: RawArrayBuf = certain.map(|(place, block)| block.certain.to_document(**place)).collect();
-            if !certain.is_empty() {
-                documents.push(restated(&prefix, true, certain));
+    pub(super) fn write(
+        self,
+        whole: &Ids,
+        absent: &Ids,
+        mut write: impl FnMut(&RawDocument) -> Result<()>,
+    ) -> Result<()> {
+        let packs = Vec::from_iter(self.0);
+        let sessions = packs.chunk_by(|((one, _), _), ((other, _), _)| one == other);
+        for (place, some) in sessions.flat_map(|of_session| of_session.chunks(PACKS_PER_DOCUMENT)).enumerate() {
+            let blocks = Vec::from_iter(some.iter().flat_map(|(start, listed)| merge(*start, listed, whole, absent)));
+            // A restore takes the certain documents that begin a file to be of one release; see `count_with_kinds`.
+            let in_doubt = blocks.iter().filter(|(_, block)| place == 0 || block.possible != block.certain);
+            let possible = Vec::from_iter(in_doubt.map(|(start, block)| block.possible.to_document(*start)));
+            let certain = blocks.iter().filter(|(_, block)| block.certain != Numbers::default());
+            let certain = Vec::from_iter(certain.map(|(start, block)| block.certain.to_document(*start)));
+            for (is_certain, blocks) in [(false, possible), (true, certain)].into_iter().filter(|it| !it.1.is_empty()) {
+                write(&restated(&session_prefix(some[0].0.0), is_certain, blocks.into_iter().collect()))?;
             }
         }
-        documents
+        Ok(())
     }
 }
 
-impl Numbers {
-    const NONE: Self = Self { transactions: [0; BLOCK_BYTES], writes: [0; BLOCK_BYTES] };
-
-    fn add(&mut self, bits: &[u8], written: &[u8]) {
-        for (place, byte) in bits.iter().enumerate() {
-            let written = written.get(place).unwrap_or(&0);
-            self.transactions[place] |= byte & !written;
-            self.writes[place] |= byte & written;
+/// The blocks of one pack that had any commit, each with its session and its first number.
+fn merge(
+    (session, first): (SessionId, u64),
+    listed: &[(Pack, bool)],
+    whole: &Ids,
+    absent: &Ids,
+) -> impl Iterator<Item = ((SessionId, u64), Block)> {
+    let mut blocks = [Block::default(); PACK_BLOCKS as usize];
+    for (pack, is_certain) in listed {
+        for (place, fates) in pack.blocks() {
+            blocks[place as usize].possible.add(&fates);
+            if *is_certain {
+                blocks[place as usize].certain.add(&fates);
+            }
         }
     }
+    let blocks = (0..).zip(blocks).filter(|(_, block)| block.possible != Numbers::default());
+    blocks.map(move |(place, Block { mut certain, mut possible })| {
+        let first = first.saturating_add(place * BLOCK_NUMBERS);
+        let span = (session, first)..=(session, first.saturating_add(BLOCK_NUMBERS - 1));
+        let [whole, absent] = [whole, absent].map(|ids| Bitmap::from_iter(ids.range(span.clone()).map(|it| it.1)));
+        possible.transactions = possible.transactions & !absent;
+        certain.transactions = certain.transactions | possible.transactions & whole;
+        certain.writes = certain.writes | possible.writes & whole;
+        ((session, first), Block { certain, possible })
+    })
+}
 
-    fn bits(&self) -> Vec<u8> {
-        self.combined(|transactions, writes| transactions | writes)
-    }
-
-    fn combined(&self, combine: impl Fn(u8, u8) -> u8) -> Vec<u8> {
-        let mut bytes =
-            Vec::from_iter(self.transactions.iter().zip(self.writes).map(|(&it, writes)| combine(it, writes)));
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
-        bytes
+impl Numbers {
+    fn add(&mut self, fates: &Fates) {
+        self.transactions = self.transactions | fates.committed & !fates.written;
+        self.writes = self.writes | fates.committed & fates.written;
     }
 
     fn to_document(self, (session, first): (SessionId, u64)) -> RawDocumentBuf {
-        let (bits, written) = (self.bits(), self.combined(|transactions, writes| writes & !transactions));
-        let [session, bits, written] =
-            [session.0.to_vec(), bits, written].map(|bytes| Binary { subtype: BinarySubtype::Generic, bytes });
+        let (bits, written) = (self.transactions | self.writes, self.writes & !self.transactions);
+        let [session, bits, written] = [session.0.to_vec(), bits.to_vec(), written.to_vec()]
+            .map(|bytes| Binary { subtype: BinarySubtype::Generic, bytes });
         rawdoc! {"session": session, "first": first.cast_signed(), "bits": bits, "written": written}
     }
 }

@@ -147,7 +147,7 @@ fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Res
         Ok(())
     })?;
     let (whole, absent) = (&(&restored - &written_later) - &committed_later, &committed_later - &restored);
-    merged.into_documents(&whole, &absent).iter().try_for_each(|outcome| file.extend(&[outcome]))?;
+    merged.write(&whole, &absent, |outcome| file.extend(&[outcome]))?;
     for outcome in listing.values() {
         let blocks = documents(outcome, "blocks").unwrap_or_default();
         // What a restore brought, and a loss watermark, say nothing of this cluster's events.
@@ -189,11 +189,7 @@ fn marks_harm_after(outcome: &RawDocument, time: Timestamp) -> bool {
 }
 
 /// A block has a bit for each of a session's numbers from `first` on. This gives the byte and the bit of each that is among `ids`.
-pub(super) fn places_of(
-    ids: &Ids,
-    (session, first): (SessionId, u64),
-    bytes: usize,
-) -> impl Iterator<Item = (usize, u8)> {
+fn places_of(ids: &Ids, (session, first): (SessionId, u64), bytes: usize) -> impl Iterator<Item = (usize, u8)> {
     let end = first.saturating_add(8 * bytes as u64);
     let places = ids.range((session, first)..(session, end)).map(move |(_, number)| (number - first) as usize);
     places.map(|place| (place / 8, 1 << (place % 8)))
