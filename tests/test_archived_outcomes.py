@@ -2,6 +2,7 @@
 
 import re
 import threading
+from pathlib import Path
 
 import pytest
 from harness import eventually, shard, status
@@ -84,6 +85,40 @@ def test_segments_go_on_while_a_base_lists_all_outcomes_and_pruning_keeps_that_l
             eventually(lambda: 0 not in bases(), "the first base is pruned")
         restore(new.uri, tmp_path, "latest")
         assert {status(restored, identity) for identity in committed} == {"committed"}
+
+
+def test_a_later_base_copies_no_pack_again_unless_the_first_copy_is_damaged(tmp_path: Path) -> None:
+    old_pack, copies = b"\x12first\x00" + (512 * BLOCKS_PER_PACK).to_bytes(8, "little"), []
+
+    def count(reply: bytes) -> bytes:
+        copies.append(reply.count(old_pack))
+        return reply
+
+    def take_two_bases() -> None:
+        def bases() -> set[int]:
+            return {int(it.name) for it in (tmp_path / "bases").iterdir() if it.name.isdigit()}
+
+        with following(uri, tmp_path, "--base-every-hours", 0.00001, "--keep-days", 1e-9):
+            for _ in range(2):
+                last = max(bases())
+                eventually(lambda last=last: min(bases(), default=0) > last, "a later base has replaced the others")
+
+    with running() as (old, _), relay(old, lambda *_: False, count) as uri:
+        writes = age(old)
+        with following(uri, tmp_path):
+            first_chunks = set((tmp_path / "data").iterdir())
+        # These change a pack that has been stored, and begin another.
+        writes += [bill(old, new_id(512 * block, writes[0]["sessionId"]), block) for block in (BLOCKS, BLOCKS + 1, 2 * BLOCKS, 3 * BLOCKS)]
+        for is_damaged in False, True:
+            kept = first_chunks & set((tmp_path / "data").iterdir())
+            for chunk in kept if is_damaged else []:
+                chunk.write_bytes(b"damaged")
+            take_two_bases()
+            assert sum(copies) == 1 + is_damaged
+            assert len(first_chunks & set((tmp_path / "data").iterdir())) == 1 - is_damaged
+            with running() as (new, restored):
+                restore(new.uri, tmp_path, "latest")
+                assert {status(restored, identity) for identity in writes} == {"committed"}
 
 
 def test_statuses_follow_a_loss_and_its_repair(tmp_path):

@@ -118,6 +118,8 @@ pub struct OutcomeChanges {
     /// As they are now.
     pub packs: Vec<PackedOutcomes>,
     pub documents: Vec<ChangedDocument>,
+    /// The log has been kept without a break since this row.
+    pub began: u64,
     pub next: u64,
     pub has_more: bool,
 }
@@ -128,6 +130,8 @@ pub struct OutcomeChanges {
 pub struct ListPacks {
     pub from: LedgerPlace,
     pub until: LedgerPlace,
+    /// It may leave out the packs that have not been written since the outcome log was about to get this row.
+    pub since: u64,
 }
 
 /// A place in the listing of any group's ledger. Later places are greater.

@@ -129,7 +129,7 @@ impl Operation {
         groups.sort_by_key(|&group| Some(group) != densest);
         let (mut packs, mut until, mut densest) = (Vec::new(), from.part.end(), densest);
         for some in <[_; 2]>::from(groups.split_at(groups.len().min(1))) {
-            let mut calls = self.worker.call_each(some, |_| request::ListPacks { from, until });
+            let mut calls = self.worker.call_each(some, |_| request::ListPacks { from, until, since: 0 });
             while let Some((group, page)) = calls.next().await {
                 let Some((more, next)) = self.unless_removed(group, page)? else { continue };
                 packs.extend(more);

@@ -41,6 +41,10 @@ pub struct OutcomesPage {
     /// Each is `{session, first, pack}`, with the bytes of a `Pack`. At a snapshot none is certain.
     pub certain: Vec<RawDocumentBuf>,
     pub possible: Vec<RawDocumentBuf>,
+    /// These are certain too. A listing that begins with this one's `relisting` leaves them out, unless they have changed.
+    pub packed: Vec<RawDocumentBuf>,
+    /// A bookmark for a later listing of all outcomes. It comes with the first page of one, unless that is at a snapshot.
+    pub relisting: Option<Bytes>,
     /// At a snapshot, all the transactions that are prepared. They are possible only until the next listing.
     pub prepared: Vec<Document>,
     /// The restored outcomes and the loss watermarks. One that has been deleted is `{_id, gone: true}`.
@@ -60,7 +64,10 @@ struct Bookmark {
 
 #[derive(Serialize, Deserialize)]
 enum WholeListing {
-    Ledger(LedgerPlace),
+    /// It has yet to begin, and an earlier one began at the bookmark's row.
+    Again,
+    /// Packs that have not been written `since` that row are left out.
+    Ledger { from: LedgerPlace, since: u64 },
     /// Only in the catalog's group.
     Documents(Place),
 }
@@ -105,15 +112,17 @@ impl Operation {
 
     async fn page_after(&self, group: GroupId, bookmark: Option<Bookmark>) -> Result<OutcomesPage, Cause> {
         let (time, mut page) = (self.snapshot_time().ok(), OutcomesPage { has_more: true, ..OutcomesPage::default() });
+        let mut are_packed = false;
         let (packs, next) = match bookmark {
-            Some(Bookmark { row, whole: Some(WholeListing::Ledger(from)) }) => {
+            Some(Bookmark { row, whole: Some(WholeListing::Ledger { from, since }) }) => {
+                are_packed = from.part == LedgerPart::Packs;
                 let (packs, next) =
-                    self.worker.call(group, request::ListPacks { from, until: LedgerPlace::END }, None).await?;
+                    self.worker.call(group, request::ListPacks { from, until: LedgerPlace::END, since }, None).await?;
                 let whole = match next {
                     LedgerPlace::END => {
                         (group == GroupId::CATALOG).then_some(WholeListing::Documents(Place::Lost(None)))
                     }
-                    next => Some(WholeListing::Ledger(next)),
+                    from => Some(WholeListing::Ledger { from, since }),
                 };
                 (packs, Bookmark { row, whole })
             }
@@ -122,21 +131,27 @@ impl Operation {
                 (page.documents, next) = Admin::of(&self.worker).list_documents(place, time).await?;
                 (Vec::new(), Bookmark { row, whole: next.map(WholeListing::Documents) })
             }
-            Some(Bookmark { whole: None, .. }) | None => {
+            Some(Bookmark { whole: None | Some(WholeListing::Again), .. }) | None => {
                 if let Some(time) = time {
                     // Whatever it prepares after this read commits at a later time.
                     self.read_nothing(group, ReadTime::At(time)).await?;
                 }
-                let since = bookmark.map(|it| it.row);
+                let row_if = |is_again| bookmark.as_ref().filter(|it| it.whole.is_some() == is_again).map(|it| it.row);
+                let (since, earlier_listing) = (row_if(false), row_if(true));
                 let changes = self.worker.call(group, request::FollowOutcomes { since }, None).await?;
                 let too_old =
                     || Cause::new(Code::ChangeStreamHistoryLost, "the group's outcome log no longer reaches back");
-                let changes = changes.ok_or_else(too_old)?;
+                let changes =
+                    changes.filter(|it| earlier_listing.is_none_or(|row| it.began <= row)).ok_or_else(too_old)?;
                 let prepared = changes.prepared.into_iter().filter(|_| time.is_some());
                 page.prepared = prepared.map(|id| describe_session(&[Outcomes::only(id)], false)).collect();
                 page.documents = Admin::of(&self.worker).describe_changed(&changes.documents, time).await?;
                 page.has_more = changes.has_more || since.is_none();
-                let whole = since.is_none().then_some(WholeListing::Ledger(LedgerPart::LiveSessions.start()));
+                let again = Bookmark { row: changes.next, whole: Some(WholeListing::Again) };
+                page.relisting = (since.is_none() && time.is_none()).then(|| encode(&again).into());
+                let from = LedgerPart::LiveSessions.start();
+                let whole =
+                    since.is_none().then_some(WholeListing::Ledger { from, since: earlier_listing.unwrap_or(0) });
                 (changes.packs, Bookmark { row: changes.next, whole })
             }
         };
@@ -145,6 +160,8 @@ impl Operation {
             page.possible = listed;
         } else if let Some(certain) = Admin::of(&self.worker).fewer_if_in_part(&packs).await? {
             (page.certain, page.possible) = (certain.iter().map(pack_to_document).collect(), listed);
+        } else if are_packed {
+            page.packed = listed;
         } else {
             page.certain = listed;
         }

@@ -20,6 +20,9 @@ type Commit = (SessionId, u64, bool);
 #[derive(Default)]
 struct Follower {
     bookmarks: BTreeMap<String, Bytes>,
+    relistings: BTreeMap<String, Bytes>,
+    /// Those of `commits` that a relisting leaves out.
+    packed: BTreeSet<Commit>,
     commits: BTreeSet<Commit>,
     documents: BTreeMap<String, Document>,
 }
@@ -35,9 +38,12 @@ impl Follower {
                 let (name, bookmark) = (group.clone(), self.bookmarks.get(&group).cloned());
                 let follow = async move |it: Client| it.begin().await?.follow_outcomes(&name, bookmark).await;
                 let page: OutcomesPage = cluster.run(2, follow).map_err(|it| it.cause.code)?;
-                (has_more, sent) = (page.has_more, sent + page.certain.len() + page.documents.len());
+                (has_more, sent) =
+                    (page.has_more, sent + page.certain.len() + page.packed.len() + page.documents.len());
                 self.bookmarks.extend(page.bookmark.map(|it| (group.clone(), it)));
-                self.commits.extend(page.certain.iter().flat_map(|block| commits_in(block)));
+                self.relistings.extend(page.relisting.map(|it| (group.clone(), it)));
+                self.packed.extend(page.packed.iter().flat_map(|pack| commits_in(pack)));
+                self.commits.extend(page.certain.iter().chain(&page.packed).flat_map(|block| commits_in(block)));
                 for document in page.documents {
                     let id = trusted(&document).get_str("_id").unwrap().to_owned();
                     match trusted(&document).get_bool("gone") {
@@ -48,6 +54,16 @@ impl Follower {
             }
         }
         Ok(sent)
+    }
+
+    /// As for a later base, which keeps only the packs of this one.
+    fn successor(&self) -> Self {
+        Self {
+            bookmarks: self.relistings.clone(),
+            packed: self.packed.clone(),
+            commits: self.packed.clone(),
+            ..Self::default()
+        }
     }
 
     fn assert_has_all(&mut self, cluster: &mut Cluster) {
@@ -96,9 +112,26 @@ fn a_follower_is_sent_only_what_has_changed_however_old_the_ledger_is() {
 }
 
 #[test]
+fn a_relisting_is_sent_only_the_packs_that_have_changed_however_old_the_ledger_is() {
+    let sent = [64, 640].map(|blocks| {
+        let (mut cluster, mut first) = (Cluster::with_stock(), Follower::default());
+        (0..blocks).for_each(|block| write(&mut cluster, 1, 512 * block, 1));
+        first.catch_up(&mut cluster).unwrap();
+        (blocks..blocks + 3).for_each(|block| write(&mut cluster, 1, 512 * block, 1));
+        elect_all(&mut cluster, &[G1]);
+        let mut second = first.successor();
+        let sent = second.catch_up(&mut cluster).unwrap();
+        second.assert_has_all(&mut cluster);
+        sent
+    });
+    assert_eq!(sent[0], sent[1]);
+}
+
+#[test]
 fn a_follower_misses_nothing_through_elections_moves_a_removal_and_a_restore() {
     let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200))).split_by_site().stocked();
     let (mut follower, mut laggard) = (Follower::default(), Follower::default());
+    let mut base = Follower::default();
     laggard.catch_up(&mut cluster).unwrap();
     for step in 1..=60 {
         let (number, site) = (u64::from(step) * 100, step as i32 % 3);
@@ -122,6 +155,8 @@ fn a_follower_misses_nothing_through_elections_moves_a_removal_and_a_restore() {
         if step % 3 == 0 {
             cluster.pass(200);
             follower.assert_has_all(&mut cluster);
+            base = base.successor();
+            base.assert_has_all(&mut cluster);
         }
     }
     let outcomes = outcomes_of(&mut cluster);
@@ -163,4 +198,5 @@ fn a_log_is_bounded_and_tells_a_follower_that_it_has_outrun() {
     assert_eq!(rows(&cluster), 0);
     Follower::default().catch_up(&mut cluster).unwrap();
     assert_eq!(follower.catch_up(&mut cluster), Err(Code::ChangeStreamHistoryLost));
+    assert_eq!(follower.successor().catch_up(&mut cluster), Err(Code::ChangeStreamHistoryLost));
 }

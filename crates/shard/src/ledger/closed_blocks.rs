@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use waybill_protocol::{BLOCK_NUMBERS, Fates, PACK_BLOCKS, Pack, PackedOutcomes, SessionId, VersionGate};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -24,6 +25,13 @@ const CACHED_BYTES_MAX: usize = 1 << 10;
 pub(super) struct ClosedBlocks {
     /// The pack that was last written, and its index. Without it, each block that closes might wait for the disk.
     latest: Option<(u64, Pack)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackRow {
+    /// The end of the outcome log at the time. It comes first, so that it can be read alone.
+    written_at: u64,
+    pack: Pack,
 }
 
 impl ClosedBlocks {
@@ -49,7 +57,7 @@ impl ClosedBlocks {
             log.put_record(keys::ledger(session, block), changed);
         } else {
             pack.set(block, &changed.fates());
-            log.put_record(keys::pack(session, index), &pack);
+            let pack = store_pack(log, session, index, pack);
             self.latest = (pack.as_bytes().len() <= CACHED_BYTES_MAX).then_some((index, pack));
         }
         Ok(())
@@ -72,7 +80,19 @@ pub(super) fn may_pack(view: View<'_>) -> Result<bool, StoreError> {
 }
 
 pub(super) fn stored_pack(view: View<'_>, session: SessionId, index: u64) -> Result<Pack, StoreError> {
-    Ok(view.record(&keys::pack(session, index))?.unwrap_or_default())
+    Ok(view.record::<PackRow>(&keys::pack(session, index))?.map(|row| row.pack).unwrap_or_default())
+}
+
+/// It gives the pack back.
+pub(super) fn store_pack(log: &mut Log, session: SessionId, index: u64, pack: Pack) -> Pack {
+    let row = PackRow { written_at: log.outcome_log().end(), pack };
+    log.put_record(keys::pack(session, index), &row);
+    row.pack
+}
+
+/// Whether this is a pack's row that has not been written since the outcome log was about to get the row `since`.
+pub(super) fn is_older_pack(key: &[u8], row: &[u8], since: u64) -> Result<bool, StoreError> {
+    Ok(key.starts_with(keys::PACKS) && decode_row::<u64>(row)? < since)
 }
 
 /// Of a pack's row, or a loose one.
@@ -80,7 +100,7 @@ pub(super) fn outcomes_in_row(key: &[u8], row: &[u8]) -> Result<PackedOutcomes, 
     let named = key.get(..17).and_then(keys::session_of).zip(keys::block_of(key));
     let (session, number) = named.ok_or_else(|| damaged("a ledger's key"))?;
     Ok(match key.starts_with(keys::PACKS) {
-        true => PackedOutcomes { session, index: number, pack: decode_row(row)? },
+        true => PackedOutcomes { session, index: number, pack: decode_row::<PackRow>(row)?.pack },
         false => PackedOutcomes::of_block(session, number, &decode_row::<Block>(row)?.fates()),
     })
 }

@@ -7,15 +7,15 @@
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::request::{LedgerPart, LedgerPlace, OutcomeChanges};
-use waybill_protocol::{BLOCK_NUMBERS, Outcomes, PACK_BLOCKS, PackedOutcomes, Records, SessionId, TransactionId};
+use waybill_protocol::request::{LedgerPart, LedgerPlace, ListPacks, OutcomeChanges};
+use waybill_protocol::{BLOCK_NUMBERS, Outcomes, PACK_BLOCKS, Pack, PackedOutcomes, Records, SessionId, TransactionId};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::base::halt::{Halt, Result, damaged, decode_row, fail};
 use crate::base::keys;
 use crate::env::Env;
 use crate::ledger::Ledger;
-use crate::ledger::closed_blocks::{ClosedBlocks, may_pack, outcomes_in_row, stored_pack};
+use crate::ledger::closed_blocks::{ClosedBlocks, is_older_pack, may_pack, outcomes_in_row, stored_pack};
 use crate::ledger::sessions::{Head, stored_head};
 use crate::log::Log;
 use crate::log::outcome_log::ChangedOutcome;
@@ -33,13 +33,12 @@ impl Ledger {
         &self,
         env: &mut Env,
         view: View<'_>,
-        from: LedgerPlace,
-        until: LedgerPlace,
+        &ListPacks { from, until, since }: &ListPacks,
     ) -> Result<(Vec<PackedOutcomes>, LedgerPlace)> {
         let until = until.min(from.part.end());
         let kind = KINDS.get(from.part as usize).filter(|_| from < until).ok_or_else(no_place)?;
         let (start, end) = (key_at(from), if until.part == from.part { key_at(until) } else { vec![kind + 1] });
-        let (packs, next) = self.packs_between(env, view, &start, &end)?;
+        let (packs, next) = self.packs_between(env, view, &start, &end, since)?;
         Ok((packs, next.map_or(Ok(until), |key| place_of(from.part, &key))?))
     }
 
@@ -53,7 +52,7 @@ impl Ledger {
         // A successor of format 31 would refuse a place among the packs.
         let kinds = if may_pack(view)? { &KINDS[..] } else { &KINDS[..LedgerPart::Packs as usize] };
         let (start, end, later) = part_from(kinds, resume)?;
-        let (packs, next) = self.packs_between(env, view, start, &end)?;
+        let (packs, next) = self.packs_between(env, view, start, &end, 0)?;
         Ok((packs.iter().flat_map(PackedOutcomes::unpack).collect(), next.or(later)))
     }
 
@@ -64,12 +63,13 @@ impl Ledger {
         view: View<'_>,
         start: &[u8],
         end: &[u8],
+        since: u64,
     ) -> Result<(Vec<PackedOutcomes>, Option<Bytes>), StoreError> {
         let (start, mut packs, mut bytes) = (self.past_packed_rows(start), Vec::<PackedOutcomes>::new(), 0);
         let (mut next, end) = (None, end.max(start));
         let mut rows = view.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
         while start < end && rows.advance()? {
-            let found = match keys::session_of(rows.key()) {
+            let mut found = match keys::session_of(rows.key()) {
                 Some(session) => in_head(session, &decode_row(rows.value())?),
                 None => outcomes_in_row(rows.key(), rows.value())?,
             };
@@ -79,6 +79,9 @@ impl Ledger {
                 break;
             }
             bytes += found.pack.as_bytes().len();
+            if is_older_pack(rows.key(), rows.value(), since)? {
+                found.pack = Pack::default();
+            }
             packs.push(found);
         }
         env.charge(packs.len());
@@ -134,7 +137,8 @@ pub(crate) fn list_changes(
     }
     env.charge(2 * packs.len() + documents.len());
     packs.retain(|found| !found.pack.is_empty());
-    Ok(Some(OutcomeChanges { prepared, packs, documents, next, has_more: next < end }))
+    let began = log.outcome_log().began();
+    Ok(Some(OutcomeChanges { prepared, packs, documents, began, next, has_more: next < end }))
 }
 
 fn in_block(view: View<'_>, session: SessionId, block: u64) -> Result<PackedOutcomes, StoreError> {

@@ -13,7 +13,7 @@ use waybill_storage::{Mutation, Scan, StoreError, Table};
 use crate::base::keys;
 use crate::env::Env;
 use crate::ledger::Ledger;
-use crate::ledger::closed_blocks::{ClosedBlocks, may_pack, outcomes_in_row, stored_pack};
+use crate::ledger::closed_blocks::{ClosedBlocks, may_pack, outcomes_in_row, store_pack, stored_pack};
 use crate::log::Log;
 use crate::log::overlay::View;
 
@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     pub(super) fn put_pack(&mut self, log: &mut Log, PackedOutcomes { session, index, pack }: &PackedOutcomes) {
-        log.put_record(keys::pack(*session, *index), pack);
+        store_pack(log, *session, *index, pack.clone());
         if let Some(cached) = self.cache.get_mut(session).or_else(|| self.large.get_mut(session)) {
             cached.closed_blocks = ClosedBlocks::default();
         }

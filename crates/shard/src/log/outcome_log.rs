@@ -33,6 +33,8 @@ pub(crate) struct OutcomeLog {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct OutcomeLogHead {
+    /// Its first row, which may have been trimmed since.
+    began: u64,
     start: u64,
     /// The log had about this end when it was last read.
     read_at: u64,
@@ -68,6 +70,10 @@ impl OutcomeLog {
         self.end
     }
 
+    pub(crate) fn began(&self) -> u64 {
+        self.head.map_or(u64::MAX, |head| head.began)
+    }
+
     pub(crate) fn covers(&self, row: u64) -> bool {
         self.head.is_some_and(|head| (head.start..=self.end).contains(&row))
     }
@@ -95,7 +101,7 @@ impl OutcomeLog {
             Some(head) => self.set_head(overlay, OutcomeLogHead { read_at: self.end, ..head }),
             None => {
                 self.end = (self.end + 1).max(now.0 / 2);
-                self.set_head(overlay, OutcomeLogHead { start: self.end, read_at: self.end });
+                self.set_head(overlay, OutcomeLogHead { began: self.end, start: self.end, read_at: self.end });
             }
         }
     }

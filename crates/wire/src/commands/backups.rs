@@ -161,10 +161,11 @@ pub(super) async fn outline_outcomes(call: &mut Call<'_>, operation: &mut Operat
 /// it gives all that may have by that time. Ask for `catalog` last.
 pub(super) async fn follow_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let page = operation.follow_outcomes(call.subject()?, take_resume(call)?).await?;
-    for (name, blocks) in [("certain", &page.certain), ("possible", &page.possible)] {
+    for (name, blocks) in [("certain", &page.certain), ("possible", &page.possible), ("packed", &page.packed)] {
         call.reply.array(name, blocks.iter().map(|block| block.as_bytes()), Writer::document);
     }
     call.reply.array("prepared", page.prepared.iter().map(|document| &document[..]), Writer::document);
+    page.relisting.iter().for_each(|bookmark| _ = call.reply.binary("relisting", bookmark));
     call.reply.boolean("hasMore", page.has_more);
     reply_with_page(call, &SnapshotPage { documents: page.documents, resume: page.bookmark });
     Ok(())

@@ -248,8 +248,14 @@ impl Archiver<'_> {
     /// Picks a time, and stores all that its segment lists.
     fn gather(&mut self, position: &mut Position, wants_base: bool) -> Result<Segment> {
         let (archive, client, number) = (&*self.archive, &mut self.client, position.number);
-        let begun =
-            self.lister.begin(client, &mut position.differences, number, position.previous.as_ref(), wants_base)?;
+        let begun = self.lister.begin(
+            client,
+            &mut position.differences,
+            number,
+            position.previous.as_ref(),
+            self.based.as_ref(),
+            wants_base,
+        )?;
         let lists_afresh = begun.lists_afresh;
         if lists_afresh {
             position.catalog = Reused::default();

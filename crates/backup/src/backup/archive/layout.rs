@@ -86,6 +86,10 @@ pub(super) struct Ledgers {
     pub(super) bookmarks: Bookmarks,
     /// These had committed before the segment's time was picked.
     pub(super) certain: Vec<Chunk>,
+    /// So had these, which a whole listing found in the groups' packs. The next base lists these chunks too, and only newer packs.
+    pub(super) packed: Vec<Chunk>,
+    /// Where that base's listing begins.
+    pub(super) relistings: Bookmarks,
     pub(super) possible: Vec<Chunk>,
     /// Documents that hold for this segment alone: the transactions that were prepared, and how sessions were named.
     pub(super) passing: Vec<Chunk>,
@@ -119,7 +123,7 @@ pub(super) enum Spoiled {
 
 impl Segment {
     pub(super) fn into_chunks(self) -> Vec<Chunk> {
-        let of_ledgers = self.ledgers.into_iter().flat_map(|it| [it.certain, it.possible, it.passing]);
+        let of_ledgers = self.ledgers.into_iter().flat_map(|it| [it.certain, it.packed, it.possible, it.passing]);
         [self.events, self.catalog, self.possible].into_iter().chain(self.certain).chain(of_ledgers).flatten().collect()
     }
 }
@@ -400,20 +404,22 @@ impl Archive {
     /// Deletes what no restore to this time or a later one needs. The bases go first, so that none is left without its data.
     pub(super) fn prune(&self, unix_ms: i64) -> Result<()> {
         let (mut first_kept, mut first_chunk_kept) = (0, 0);
+        // A base lists the packs that earlier ones have stored.
+        let (mut shared, mut is_needed) = (BTreeSet::new(), false);
         for number in self.base_numbers()? {
-            match self.find_segment(number)? {
-                Some(segment) if segment.after_unix_ms >= unix_ms => break,
-                Some(segment) => {
-                    let listed = segment.into_chunks().into_iter().filter_map(|chunk| number_of(&chunk.name));
-                    (first_kept, first_chunk_kept) = (number, listed.fold(number, u64::min));
-                }
-                None => {}
+            let Some(mut segment) = self.find_segment(number)? else { continue };
+            let packed = segment.ledgers.as_mut().map(|it| std::mem::take(&mut it.packed)).unwrap_or_default();
+            is_needed |= segment.after_unix_ms >= unix_ms;
+            if !is_needed {
+                let listed = segment.into_chunks().into_iter().filter_map(|chunk| number_of(&chunk.name));
+                (first_kept, first_chunk_kept, shared) = (number, listed.fold(number, u64::min), BTreeSet::new());
             }
+            shared.extend(packed.into_iter().map(|chunk| chunk.name));
         }
         [BASES, BEGUN, PARTS, PLANS, CLAIMS, SHARES, CLOSED, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
             let (mut names, first_kept) =
                 (self.store.list(folder)?, if folder == DATA { first_chunk_kept } else { first_kept });
-            names.retain(|name| number_of(name).is_some_and(|number| number < first_kept));
+            names.retain(|name| number_of(name).is_some_and(|number| number < first_kept) && !shared.contains(name));
             self.store.delete(&names)
         })
     }

@@ -33,6 +33,8 @@ pub(super) struct Outline {
 pub(super) struct Listing {
     pub(super) bookmarks: Bookmarks,
     pub(super) certain: Vec<Chunk>,
+    pub(super) packed: Vec<Chunk>,
+    pub(super) relistings: Bookmarks,
     pub(super) possible: Vec<Chunk>,
     pub(super) documents: Vec<Chunk>,
     pub(super) prepared: Vec<Chunk>,
@@ -47,7 +49,7 @@ pub(super) struct LedgerReader {
 }
 
 /// One for each of a reply's arrays.
-type Writers<'a> = [(&'static str, Mutex<ChunkWriter<'a>>); 4];
+type Writers<'a> = [(&'static str, Mutex<ChunkWriter<'a>>); 5];
 
 impl Outline {
     /// Nothing until the cluster's upgrade to format 32 is finalised.
@@ -79,13 +81,15 @@ impl LedgerReader {
         time: Option<Timestamp>,
         mut listing: Listing,
     ) -> Result<Listing> {
-        let writers: Writers = ["certain", "possible", "documents", "prepared"]
+        let writers: Writers = ["certain", "packed", "possible", "documents", "prepared"]
             .map(|name| (name, Mutex::new(ChunkWriter::new(archive, number))));
+        let relistings = Mutex::new(std::mem::take(&mut listing.relistings));
         let follow = |(): &mut (), (place, group): &(usize, &str), failure: &Failure| {
             let kept = self.clients.lock().remove(*group);
             let client = kept.unwrap_or_else(|| Courier::start(self.deployment.clone(), *place));
-            let bookmark = follow_group(&client, group, listing.bookmarks.get(*group), time, &writers, failure)
-                .with_context(|| format!("cannot list the outcomes of {group}"))?;
+            let bookmark =
+                follow_group(&client, group, listing.bookmarks.get(*group), time, &writers, &relistings, failure)
+                    .with_context(|| format!("cannot list the outcomes of {group}"))?;
             self.clients.lock().extend(bookmark.is_some().then(|| (group.to_string(), client)));
             Ok(bookmark.map(|bookmark| (group.to_string(), bookmark)))
         };
@@ -95,7 +99,13 @@ impl LedgerReader {
         bookmarks.push(follow(&mut (), &(0, CATALOG), &Failure::default())?);
         listing.bookmarks = bookmarks.into_iter().flatten().collect();
         self.clients.lock().retain(|group, _| listing.bookmarks.contains_key(group));
-        let lists = [&mut listing.certain, &mut listing.possible, &mut listing.documents, &mut listing.prepared];
+        let lists = [
+            &mut listing.certain,
+            &mut listing.packed,
+            &mut listing.possible,
+            &mut listing.documents,
+            &mut listing.prepared,
+        ];
         let finishing = writers.map(|(_, writer)| Mutex::new(Some(writer.into_inner())));
         let finish = |(): &mut (), writer: &Mutex<Option<ChunkWriter>>, _: &Failure| {
             writer.lock().take().expect("each job is done once").finish()
@@ -103,6 +113,7 @@ impl LedgerReader {
         for (list, chunks) in lists.into_iter().zip(share(&finishing, u16::MAX, |_| Ok(()), finish)?) {
             list.extend(chunks);
         }
+        listing.relistings = relistings.into_inner();
         listing.is_understated |= outline.harm.is_unrepaired;
         Ok(listing)
     }
@@ -115,6 +126,7 @@ fn follow_group(
     bookmark: Option<&String>,
     time: Option<Timestamp>,
     writers: &Writers,
+    relistings: &Mutex<Bookmarks>,
     failure: &Failure,
 ) -> Result<Option<String>> {
     let mut bookmark = bookmark.map(|digits| HEXLOWER.decode(digits.as_bytes())).transpose()?;
@@ -129,6 +141,7 @@ fn follow_group(
             let records = documents(&reply, name)?;
             writer.lock().extend(&records)?;
         }
+        relistings.lock().extend(reply.get_binary("relisting").map(|it| (group.to_owned(), HEXLOWER.encode(it.bytes))));
         bookmark = reply.get_binary("resume").ok().map(|it| it.bytes.to_vec());
         if !reply.get_bool("hasMore")? {
             return Ok(bookmark.map(|bytes| HEXLOWER.encode(&bytes)));

@@ -5,6 +5,9 @@
 //!
 //! A whole listing takes as long as the ledgers are old, so it is made on a thread of its own while segments go on, and the first
 //! segment after its end takes it up. A segment waits for one only if the earlier listings are missing, or no longer true.
+//!
+//! A base's listing stores only the packs that have changed since the last base's, and lists that one's chunks for the rest. It reads
+//! them first, so that damage does not pass from base to base.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -20,9 +23,11 @@ use super::layout::{Archive, Harm, Ledgers, Segment};
 use super::ledgers::{LedgerReader, Listing, Outline};
 use super::outcomes::ListedOutcomes;
 use crate::client::{Client, HISTORY_LOST, code_of};
+use crate::threads::share;
 
 /// A young cluster's whole listing ends within this, and so is taken up by the segment that began it.
 const RELISTING_WAIT: Duration = Duration::from_millis(500);
+const CHECKING_THREADS: u16 = 4;
 const RELISTING_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// Until the upgrade is finalised, listing the outcomes that are certain gets no more than one part in this many of the time.
 const CERTAIN_LISTING_SHARE: u32 = 10;
@@ -75,6 +80,7 @@ impl Lister {
         differences: &mut Differences,
         number: u64,
         previous: Option<&Segment>,
+        based: Option<&Segment>,
         wants_base: bool,
     ) -> Result<Begun> {
         let outline = Outline::fetch(client, None)?;
@@ -83,7 +89,11 @@ impl Lister {
         }
         let Some(outline) = outline else { return differences.begin(client, ChunkWriter::new(&self.archive, number)) };
         let earlier = previous.and_then(|it| it.ledgers.as_ref()).filter(|it| !outline.harm.exceeds(it.harm));
-        let continued = earlier.map(|earlier| self.continue_from(earlier, number, &outline, wants_base));
+        // A loss, or whatever has made a gap, may have made the last base's outcomes untrue.
+        let based = based.filter(|based| previous.is_some_and(|it| it.unbroken_from <= based.number));
+        let based =
+            based.and_then(|it| it.ledgers.as_ref()).filter(|it| !it.is_understated && !outline.harm.exceeds(it.harm));
+        let continued = earlier.map(|earlier| self.continue_from(earlier, based, number, &outline, wants_base));
         let (listing, lists_afresh) = match continued {
             Some(Err(error)) if code_of(&error) == Some(HISTORY_LOST) => self.wait_for_whole(number, &outline)?,
             None => self.wait_for_whole(number, &outline)?,
@@ -115,13 +125,13 @@ impl Lister {
         let mut outline = |time| Outline::fetch(client, time)?.context(UNFINALISED);
         // The next segment goes on from before the time, since what this reads afterwards is not certain.
         let bookmarks = listing.bookmarks.clone();
-        let Listing { certain, possible, documents, prepared, is_understated, .. } =
+        let Listing { certain, packed, relistings, possible, documents, prepared, is_understated, .. } =
             self.reader.read_on(&self.archive, number, &outline(None)?, Some(time), listing).map_err(without_code)?;
         // It is fetched again, so that it names every group whose ledger the catalog had taken over.
         let Outline { harm, documents: naming, .. } = outline(Some(time))?;
         ensure!(!harm.exceeds(earlier_harm), "a loss has just been accepted");
         let passing = [prepared, self.naming.store(naming, chunks)?].concat();
-        let ledgers = Ledgers { bookmarks, certain, possible, passing, harm, is_understated };
+        let ledgers = Ledgers { bookmarks, certain, packed, relistings, possible, passing, harm, is_understated };
         Ok(Listed { possible: documents, certain: None, ledgers: Some(ledgers) })
     }
 
@@ -129,12 +139,13 @@ impl Lister {
     fn continue_from(
         &mut self,
         earlier: &Ledgers,
+        based: Option<&Ledgers>,
         number: u64,
         outline: &Outline,
         wants_base: bool,
     ) -> Result<(Listing, bool)> {
         let is_repaired = earlier.is_understated && !outline.harm.is_unrepaired;
-        let whole = self.collect_whole(number, wants_base || is_repaired);
+        let whole = self.collect_whole(number, based, wants_base || is_repaired);
         let (is_whole, Ledgers { bookmarks, is_understated, .. }) = (whole.is_some(), earlier);
         let so_far = whole.unwrap_or_else(|| Listing {
             bookmarks: bookmarks.clone(),
@@ -152,10 +163,10 @@ impl Lister {
     }
 
     /// Gives the whole listing that was under way, if it has ended. With none under way, it begins one if that `is_wanted`.
-    fn collect_whole(&mut self, number: u64, is_wanted: bool) -> Option<Listing> {
+    fn collect_whole(&mut self, number: u64, based: Option<&Ledgers>, is_wanted: bool) -> Option<Listing> {
         let (relisting, wait) = match self.relisting.take() {
             Some(relisting) => (relisting, Duration::ZERO),
-            None if is_wanted => (self.begin_relisting(number), RELISTING_WAIT),
+            None if is_wanted => (self.begin_relisting(number, based.cloned()), RELISTING_WAIT),
             None => return None,
         };
         match relisting.recv_timeout(wait) {
@@ -167,11 +178,11 @@ impl Lister {
         }
     }
 
-    fn begin_relisting(&self, number: u64) -> Receiver<Result<Listing>> {
+    fn begin_relisting(&self, number: u64, based: Option<Ledgers>) -> Receiver<Result<Listing>> {
         let (deployment, archive, (sender, receiver)) =
             (self.deployment.clone(), self.archive.clone(), mpsc::channel());
         thread::spawn(move || {
-            let whole = list_whole(deployment, &archive, number).inspect_err(|error| {
+            let whole = list_whole(deployment, &archive, number, based).inspect_err(|error| {
                 eprintln!("warning: a listing of all outcomes has failed, and will be begun again: {error:#}");
                 thread::sleep(RELISTING_RETRY_PAUSE);
             });
@@ -182,11 +193,19 @@ impl Lister {
 }
 
 /// The second round catches up with the groups that ended the first early, so that little is left for the segment to read.
-fn list_whole(deployment: Deployment, archive: &Archive, number: u64) -> Result<Listing> {
+fn list_whole(deployment: Deployment, archive: &Archive, number: u64, based: Option<Ledgers>) -> Result<Listing> {
     let (mut client, reader) = (Client::new(&deployment, 0)?, LedgerReader::new(deployment));
-    (0..2).try_fold(Listing::default(), |so_far, _| {
-        let outline = Outline::fetch(&mut client, None)?.context(UNFINALISED)?;
-        reader.read_on(archive, number, &outline, None, so_far)
+    let mut list_from = |first| {
+        (0..2).try_fold(first, |so_far, _| {
+            let outline = Outline::fetch(&mut client, None)?.context(UNFINALISED)?;
+            reader.read_on(archive, number, &outline, None, so_far)
+        })
+    };
+    let Some(Ledgers { packed, relistings, .. }) = based else { return list_from(Listing::default()) };
+    let checked = share(&packed, CHECKING_THREADS, |_| Ok(()), |(), chunk, _| chunk.fetch(archive).map(drop));
+    checked.and_then(|_| list_from(Listing { packed, bookmarks: relistings, ..Listing::default() })).or_else(|error| {
+        eprintln!("warning: the next base copies all outcomes again: {error:#}");
+        list_from(Listing::default())
     })
 }
 

@@ -92,7 +92,9 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
         let kind = if is_later { LISTED_LATER } else { LISTED };
         add_listing(&rest, kind, &segment.possible)?;
         if let Some(ledgers) = &segment.ledgers {
-            add_blocks(if is_later { POSSIBLE_BLOCK } else { CERTAIN_BLOCK }, &ledgers.certain)?;
+            for chunks in [&ledgers.certain, &ledgers.packed] {
+                add_blocks(if is_later { POSSIBLE_BLOCK } else { CERTAIN_BLOCK }, chunks)?;
+            }
             add_blocks(POSSIBLE_BLOCK, &ledgers.possible)?;
             add_listing(&rest, kind, if place >= last_early { &ledgers.passing } else { &[] })?;
         }
