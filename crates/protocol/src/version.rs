@@ -36,6 +36,8 @@ impl VersionGate {
     pub const CHANGE_FEEDS: Self = Self(32);
     /// A group packs the closed blocks of its ledger, and lists them packed.
     pub const PACKED_LEDGERS: Self = Self(32);
+    /// The catalog keeps the highest number of each session whose outcomes were restored.
+    pub const RESTORED_HIGHEST: Self = Self(32);
     /// An index may have `KeyVersion::Third`, positions in its keys, or a successor.
     pub const RENEWED_INDEXES: Self = Self(32);
     /// A router may tell a group that a read is to do without its locks.

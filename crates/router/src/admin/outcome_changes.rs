@@ -22,7 +22,7 @@ use super::Admin;
 use super::outcomes::{Place, describe_lost, describe_session, have_same_commits};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
-use crate::replays::{INHERITED_PER_PAGE, OUTCOMES, binary};
+use crate::replays::{INHERITED_PER_PAGE, LISTED_AFTER, OUTCOMES, binary};
 
 /// What is small enough to be listed whole each time.
 #[derive(Debug)]
@@ -200,7 +200,8 @@ impl Admin {
             let page = self.recovery().list_loss_watermarks(Some(rawdoc! { "$eq": id })).await?;
             described.extend(page.into_iter().flat_map(|(highest, _)| describe_lost(highest)));
         }
-        let ids = Vec::from_iter(ids_in(CollectionId::OUTCOMES).filter_map(|id| id.as_str()));
+        let ids =
+            Vec::from_iter(ids_in(CollectionId::OUTCOMES).filter_map(|id| id.as_str()).filter(|&id| id > LISTED_AFTER));
         for some in ids.chunks(INHERITED_PER_PAGE as usize) {
             let filter = rawdoc! { "_id": { "$in": RawArrayBuf::from_iter(some.iter().copied()) } };
             let page = self.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;

@@ -14,8 +14,8 @@ use super::merged_outcomes::MergedListing;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 use crate::replays::{
-    Erasure, INHERITED_PER_PAGE, OUTCOMES, Replays, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document,
-    blocks_in, named, session_prefix, user_prefix,
+    Erasure, INHERITED_PER_PAGE, LISTED_AFTER, OUTCOMES, Replays, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary,
+    block_to_document, blocks_in, named, session_prefix, user_prefix,
 };
 
 /// A document then has about 100 KB.
@@ -113,10 +113,15 @@ impl Operation {
         perform!(self, async {
             // One that is there already must come to name this backup.
             let keep = async |document: &Document| {
-                let filter = rawdoc! { "_id": trusted(document).get_str("_id")? };
+                let id = trusted(document).get_str("_id")?;
+                if id <= LISTED_AFTER {
+                    return Err(Cause::new(Code::BadValue, "each outcome must be as listOutcomes gave it"));
+                }
+                let filter = rawdoc! { "_id": id };
                 self.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
             };
-            stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            let store = stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect();
+            self.worker.storing_blocks(&documents, store).await?;
             self.worker.count_restored_batch().await
         })
     }
@@ -283,7 +288,7 @@ impl Admin {
                 }
             }
             Place::Inherited(after) => {
-                let filter = rawdoc! { "_id": { "$gt": after } };
+                let filter = rawdoc! { "_id": { "$gt": after.as_str().max(LISTED_AFTER) } };
                 // A later restore adds commits, and takes marks back, for documents that the snapshot lacks.
                 let page = self.read_catalog_page_at(time, OUTCOMES, filter, INHERITED_PER_PAGE).await?;
                 let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);

@@ -130,7 +130,8 @@ impl Replays {
         let content = rawdoc! { "certain": false, "erasedBy": erased_by, "blocks": erased };
         let mut mark = trusted(&named(&session_prefix(blocks[0].session), &content)).to_owned();
         mark.append(cstr!("erasedAt"), erased_at);
-        self.insert_in_catalog(OUTCOMES, mark).await.map(drop)
+        let marks = [mark.clone().into_bytes().into()];
+        self.storing_blocks(&marks, async { self.insert_in_catalog(OUTCOMES, mark).await.map(drop) }).await
     }
 
     /// What the backup is certain of, in the order of the numbers.

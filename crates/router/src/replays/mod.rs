@@ -12,13 +12,14 @@ mod format_20;
 mod highest;
 mod outcomes;
 mod put_back;
+mod stored_highest;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use waybill_catalog::UserName;
-use waybill_protocol::{Instant, Outcomes, TransactionId};
+use waybill_protocol::{Instant, TransactionId};
 
 pub use self::erasure::Erasure;
 pub use self::format_20::{format_20_namings, format_20_session};
@@ -29,6 +30,7 @@ pub(crate) use self::outcomes::{
     INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, UNKNOWN_LEDGER, WRITES_IN_FLIGHT_MAX, binary, block_to_document, blocks_in,
     named, session_prefix, user_prefix,
 };
+pub(crate) use self::stored_highest::LISTED_AFTER;
 use crate::error::Cause;
 use crate::handle::{handle, own_state};
 use crate::runtime::{Chores, lock};
@@ -59,7 +61,7 @@ enum Chore {
     Summarize,
 }
 
-/// A try reads all the restored outcomes from the catalog.
+/// A try reads a document for each restored session from the catalog, or more.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -111,12 +113,7 @@ impl Replays {
             *lock(&restored.summary) = Arc::default();
             let (namings, config) = (self.namings().await?, self.config());
             let mut highest = Some(Highest::new(config.restored_sessions_in_memory, config.resources.clone()));
-            let note = |block: Outcomes| {
-                if let Some(number) = block.highest() {
-                    highest.take_if(|highest| highest.note(block.session.with_tag(0), number).is_err());
-                }
-            };
-            self.walk_restored_blocks(note).await?;
+            self.walk_highest(|session, number| _ = highest.take_if(|it| it.note(session, number).is_err())).await?;
             let retry_at = highest.is_none().then(|| self.now().instant + RETRY_AFTER);
             *lock(&restored.summary) = Arc::new(Summary { batches, namings, highest, retry_at });
         }

@@ -14,6 +14,8 @@
 //! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.
 //! - `unknown.TIME`, with no digest, or just `unknown`: the backup of that time had no outcomes.
 //! - `unknown.ledger`: a catalog that was vouched for had forgotten a removed group's.
+//!
+//! Those that begin with `h` are from no listing; see `stored_highest`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -259,12 +261,6 @@ impl Replays {
         self.outcomes_under("o").await?.iter().map(read).collect()
     }
 
-    /// Holds one page at a time.
-    pub(super) async fn walk_restored_blocks(&self, mut visit: impl FnMut(Outcomes)) -> Result<(), Cause> {
-        let visit_all = async |document: Document| blocks_in(&document).map(|it| it.into_iter().for_each(&mut visit));
-        self.walk_catalog(OUTCOMES, under("s"), visit_all).await
-    }
-
     pub(super) async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
         self.read_catalog(OUTCOMES, under(prefix)).await
     }
@@ -312,7 +308,7 @@ pub(super) fn as_kept(session: SessionId, index_shard: Option<GroupId>) -> Sessi
     index_shard.map_or(session, |group| session.kept_for(group))
 }
 
-fn under(prefix: &str) -> RawDocumentBuf {
+pub(super) fn under(prefix: &str) -> RawDocumentBuf {
     // A slash is the character after a dot.
     rawdoc! { "_id": { "$gt": format!("{prefix}."), "$lt": format!("{prefix}/") } }
 }
@@ -361,7 +357,7 @@ fn digest(bytes: &[u8]) -> String {
     hex(&waybill_scram::sign(b"outcomes", bytes)[..16])
 }
 
-fn hex(bytes: &[u8]) -> String {
+pub(super) fn hex(bytes: &[u8]) -> String {
     bytes.iter().fold(String::new(), |mut text, byte| {
         let _ = write!(text, "{byte:02x}");
         text

@@ -1,13 +1,15 @@
 //! Statuses stay exact while ledgers are packed, and a backup lists each of them once.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bson::{RawBsonRef, rawdoc};
 use bytes::Bytes;
 use waybill_document::trusted;
 use waybill_protocol::{
-    CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_NUMBERS, Request, SessionId, TransactionId,
+    CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_NUMBERS, Read, Request, SessionId, TransactionId,
 };
 use waybill_router::{Config, Inquiry, Mode, RangeChoice, RemovalState, Sought, Status};
 use waybill_storage::Table;
@@ -317,4 +319,37 @@ fn a_listing_of_many_pages_leaves_no_gap_between_uneven_groups() {
     let certain = Listing::certain().finish(&mut cluster);
     assert_eq!(certain.commits(), history.commits());
     assert_eq!(certain.blocks().iter().filter(|it| it.first >= PACK_NUMBERS).count(), 1500);
+}
+
+#[test]
+fn a_router_that_starts_in_a_restored_cluster_reads_no_block_unless_format_31_restored_some() {
+    let (mut source, mut history) = (with_format(32), History::default());
+    history.extend(&mut source, 30);
+    let documents = Listing::certain().finish(&mut source);
+    let (earlier, later) = documents.documents.split_at(documents.documents.len() / 2);
+    let naming = Listing::certain().possible(&mut source).finish(&mut source).documents;
+    let naming = Vec::from_iter(naming.into_iter().filter(|it| trusted(it).get_array("blocks").is_err()));
+    for format in [31, 32] {
+        let mut cluster = with_format(format);
+        for batch in [earlier.to_vec(), later.to_vec(), naming.clone()] {
+            cluster.run(0, async |it| it.begin().await?.restore_outcomes(batch).await).unwrap();
+            finalize(&mut cluster);
+        }
+        let reads_blocks = Rc::new(Cell::new(false));
+        let seen = reads_blocks.clone();
+        cluster.lose(move |_, request| {
+            let is_of_blocks = |read: &Read| read.query.filter.windows(3).any(|it| it == b"s/\0");
+            seen.set(seen.get() || matches!(request, Request::Read(read) if is_of_blocks(read)));
+            Lose::Nothing
+        });
+        cluster.restart_router(2);
+        cluster.pass(3000);
+        assert_eq!(reads_blocks.get(), format == 31);
+        for (session, highest) in [1, 2].into_iter().zip(history.highest) {
+            let is_old = |number| cluster.worker(2).may_be_restored(TransactionId { number, ..id(session) });
+            assert_eq!([highest, highest + 1].map(is_old), [true, false]);
+        }
+        // A backup of this cluster has all the blocks, and can be restored in its turn.
+        history.check_restored_from(Listing::certain().possible(&mut cluster).finish(&mut cluster).documents);
+    }
 }
