@@ -169,3 +169,19 @@ fn writes_go_on_while_rocksdb_slows_them() {
     });
     outcome.recv_timeout(Duration::from_secs(60)).expect("the writes have stopped").unwrap();
 }
+
+#[test]
+fn the_manifest_does_not_grow_with_the_flushes_that_a_store_has_seen() {
+    let directory = tempfile::tempdir().unwrap();
+    let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
+    let database = Database::open(directory.path(), budget).unwrap();
+    // Each flush names its first key and its last, which comes to 10 MB.
+    for _ in 0..80 {
+        database.rocks.put_cf(database.family(Table::Records), [7; 64 << 10], "").unwrap();
+        database.flush(true).unwrap();
+        database.rocks.compact_range_cf(database.family(Table::Records), None::<&[u8]>, None::<&[u8]>);
+    }
+    let name = std::fs::read_to_string(directory.path().join("CURRENT")).unwrap();
+    let bytes = std::fs::metadata(directory.path().join(name.trim_end())).unwrap().len();
+    assert!(bytes < 5 << 20, "it has {bytes} bytes");
+}
