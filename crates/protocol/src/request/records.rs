@@ -125,7 +125,7 @@ pub struct OutcomeChanges {
 }
 
 /// One page of the group's ledger, and the place before which it has given all. That is after `from`, and no later than `until`
-/// or the start of the next part.
+/// or the start of the next part. Answered as surely as `ListClaims`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPacks {
     pub from: LedgerPlace,
