@@ -4,6 +4,7 @@ import re
 import threading
 from pathlib import Path
 
+import bson
 import pytest
 from harness import eventually, shard, status
 from raw import Connection
@@ -61,20 +62,25 @@ def test_segments_read_no_old_outcome_again_after_a_restart_an_election_or_a_res
 
 
 def test_segments_go_on_while_a_base_lists_all_outcomes_and_pruning_keeps_that_listing(tmp_path):
-    is_held, may_go_on = threading.Event(), threading.Event()
+    is_held, may_go_on, relistings = threading.Event(), threading.Event(), set()
+
+    def note(reply: bytes) -> bytes:
+        """A later base's listing begins where the first one's replies have said."""
+        relistings.add(bson.decode(reply[21:]).get("relisting", b""))
+        return reply
 
     def hold(name, command, _frame):
-        if name == "followOutcomes" and command[name] == "catalog" and "resume" not in command:
+        if name == "followOutcomes" and command[name] == "catalog" and command.get("resume") in relistings:
             is_held.set()
             may_go_on.wait()
 
     def bases():
         return {int(it.name) for it in (tmp_path / "bases").iterdir() if it.name.isdigit()}
 
-    with running(groups=2) as (old, client), running() as (new, restored), relay(old, hold) as uri:
+    with running(groups=2) as (old, client), running() as (new, restored), relay(old, hold, note) as uri:
         shard(client.shop.invoices)
         committed = [bill(old, new_id(), "before the first base")]
-        with following(old.uri, tmp_path):
+        with following(uri, tmp_path):
             pass
         with following(uri, tmp_path, "--base-every-hours", 0.0001, "--keep-days", 1e-9):
             eventually(is_held.is_set, "all outcomes are being listed")

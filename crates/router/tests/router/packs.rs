@@ -110,7 +110,7 @@ impl Listing {
 
     /// Whether there was another page.
     fn turn(&mut self, cluster: &mut Cluster) -> bool {
-        let (Some(resume), mode) = (self.next.take(), self.mode.clone()) else { return false };
+        let (Some(resume), mode) = (self.next.take(), self.mode) else { return false };
         let list = async move |it: Client| it.in_mode(id(9).session, mode).begin().await?.list_outcomes(resume).await;
         let page = cluster.run(1 + self.documents.len() % 2, list).unwrap();
         self.documents.extend(page.documents);
