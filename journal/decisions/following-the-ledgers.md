@@ -2,6 +2,8 @@
 
 *2027-01-10 · operations · current*
 
+[Packing the ledger](packing-the-ledger.md) has since replaced the whole listing, and lets bases share it.
+
 A group keeps a ledger row for each 512 numbers of a session, for good. On 60 groups the peak adds about 8,200 rows a second. Each segment of an archive listed them all, one group after another, and stored the
 difference. A study of Waybill at size found that this breaks the promise to lose under 15 s about five minutes into the first peak.
 
