@@ -46,6 +46,8 @@ impl VersionGate {
     pub const CHECKED_RESTORES: Self = Self(32);
     /// A primary tells routers how long it has had their requests, and how late new work is.
     pub const TIMINGS: Self = Self(32);
+    /// Decisions, their replies and retryable writes' claims may wait for other traffic.
+    pub const RIDERS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

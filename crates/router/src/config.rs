@@ -41,6 +41,9 @@ pub struct Config {
     /// Whether its clock keeps up with the fastest primary's or router's. Only how fresh a snapshot is depends on that, so the
     /// simulator mostly does without, to keep clocks far apart.
     pub follows_fastest_clock: bool,
+    /// Requests that nobody waits for ride on other traffic only to a primary that was sent something this often between the last
+    /// two pings. On a quieter link they would wait in vain, and its packets are few anyway.
+    pub riders_from_departures: u32,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -136,6 +139,7 @@ impl Config {
             trim_margin: 3.5,
             lock_reads_after: 16,
             follows_fastest_clock: true,
+            riders_from_departures: 8,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,

@@ -103,6 +103,7 @@ impl Worker {
                 self.driver().handle_timing(from, id, held, backlog)
             }
             NodeMessage::Window { .. } => {}
+            NodeMessage::DecisionAwaited => self.driver().links().handle_decision_awaited(now.instant, from),
             NodeMessage::Suspect { id, term } => self.driver().links().handle_suspect(from, id, term),
             NodeMessage::Acquitted { id, term } => self.driver().links().handle_acquittal(from, id, term),
             NodeMessage::Wounded { id, attempt, stall } => {
@@ -164,6 +165,7 @@ impl Worker {
             }
             self.keep_logins_current();
             self.keep_accounts_current();
+            self.learn_cluster_version();
             self.dial_new_groups();
             driver.ping(self.pins().oldest(), self.reads_users());
         }

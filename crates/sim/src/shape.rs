@@ -63,6 +63,9 @@ impl Shape {
         shape.router.follows_fastest_clock = dice.chance(0.2);
         (shape.node.shard.has_workers, shape.draft_chance) =
             dice.clone().fork().pick(&[(false, 0.0), (true, 0.0), (true, 0.5), (true, 1.0)]);
+        // It draws nothing from `dice`, so that each seed keeps its story.
+        let mut spare = dice.clone().fork().fork();
+        vary(&mut spare, &mut shape.router.riders_from_departures, &[0]);
         shape
     }
 }

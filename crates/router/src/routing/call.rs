@@ -1,6 +1,7 @@
 //! Requests to the groups that the directory lists, with what an `Install` must carry of the cache.
 
-use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, GroupId, Request};
+use waybill_protocol::request::Decide;
+use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, GroupId, Request, VersionGate};
 
 use super::Routing;
 use crate::runtime::{Call, Calls, Watch};
@@ -10,6 +11,18 @@ impl Routing {
         let mut request = request.into();
         self.complete(group, &mut request);
         self.send(group, request, watch)
+    }
+
+    /// On a busy link the reply rides on other traffic. So does the decision, unless it `is_awaited`, or the primary says so.
+    pub(crate) fn call_to_decide(&self, group: GroupId, decide: Decide, is_awaited: bool) -> Call<'_, Decide> {
+        match self.takes_riders(group) {
+            true => self.send_riding_decision(group, decide, is_awaited),
+            false => self.call(group, decide, None),
+        }
+    }
+
+    pub(crate) fn takes_riders(&self, group: GroupId) -> bool {
+        self.has_found_open(VersionGate::RIDERS) && self.is_link_busy(group)
     }
 
     fn complete(&self, group: GroupId, request: &mut Request) {

@@ -8,7 +8,7 @@ use waybill_catalog::SystemCollection::Settings;
 use waybill_document::trusted;
 use waybill_protocol::{GroupId, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate, request};
 
-use super::Routing;
+use super::{Chore, Routing};
 use crate::error::Cause;
 use crate::runtime::lock;
 
@@ -24,6 +24,16 @@ impl Routing {
             *lock(due) = self.now().instant + ASKING_PERIOD;
         }
         known.load(Relaxed)
+    }
+
+    /// For the gates that go by `has_found_open`. Nobody waits for it.
+    pub(crate) fn learn_cluster_version(&self) {
+        if self.process().cluster_version.load(Relaxed) < NEWEST_FORMAT {
+            self.start_chore(Chore::LearnVersion, async |worker| {
+                worker.recent_cluster_version().await;
+                Ok(())
+            });
+        }
     }
 
     /// It needs the catalog only until this router has found the gate open.

@@ -16,7 +16,7 @@ use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CatalogVintage, GroupId, Instant, VersionGate};
 
-use super::{Chore, Routing};
+use super::Routing;
 use crate::error::Cause;
 use crate::runtime::lock;
 
@@ -99,10 +99,7 @@ impl Routing {
     pub(crate) fn spread_catalog_vintage(&self) {
         let Some(group_incarnation) = self.group_incarnations().of(GroupId::CATALOG) else { return };
         if !self.has_found_open(VersionGate::CATALOG_VINTAGES) {
-            return self.start_chore(Chore::LearnVersion, async |worker| {
-                worker.recent_cluster_version().await;
-                Ok(())
-            });
+            return self.learn_cluster_version();
         }
         let latest = CatalogVintage { group_incarnation, vintage: self.vintage_of(GroupId::CATALOG) };
         // A group that is joining may yet be refused for its build.

@@ -8,6 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use smallvec::SmallVec;
+use waybill_protocol::request::Decide;
 use waybill_protocol::{Ask, Failure, GroupId, Reply, Request, RequestId};
 
 use super::Runtime;
@@ -29,6 +30,12 @@ impl Runtime {
     /// Only for `Routing::call`, which makes sure that the group is dialled, and that `request` was made from a `Q`.
     pub(crate) fn send<Q>(&self, group: GroupId, request: Request, watch: Option<Watch>) -> Call<'_, Q> {
         let id = self.local().links.borrow_mut().send(self.now().instant, group, request, watch);
+        Call { worker: self, id: Some(id), kind: PhantomData }
+    }
+
+    /// Only for `Routing::call_to_decide`.
+    pub(crate) fn send_riding_decision(&self, group: GroupId, decide: Decide, is_awaited: bool) -> Call<'_, Decide> {
+        let id = self.local().links.borrow_mut().send_riding_decision(self.now().instant, group, decide, is_awaited);
         Call { worker: self, id: Some(id), kind: PhantomData }
     }
 }

@@ -115,7 +115,12 @@ impl Driver<'_> {
             return Some(self.0.now().instant);
         }
         let gate = local.gate.borrow().poll_timeout(self.0.now().instant);
-        let others = [local.timers.borrow().next(), local.links.borrow().poll_timeout(), gate];
+        let others = [
+            local.timers.borrow().next(),
+            local.links.borrow().poll_timeout(),
+            local.links.borrow().riders_due(),
+            gate,
+        ];
         others.into_iter().flatten().chain([local.ping_due.get()]).min()
     }
 

@@ -173,7 +173,8 @@ fn a_write_and_a_moves_commit_take_as_many_requests_with_300_groups_as_with_5() 
         let mut cluster = Cluster::new(groups).split_by_site().stocked();
         let numbered = |number| TransactionId { number, ..id(1) };
         let count = |cluster: &mut Cluster| {
-            cluster.pass(10);
+            // A decision may wait for other traffic.
+            cluster.pass(25);
             cluster.requests.drain(..).filter(|(_, it)| matches!(it, Request::Commit(_) | Request::Write(_))).count()
         };
         count(&mut cluster);

@@ -65,6 +65,8 @@ pub(crate) struct Cluster {
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
     pub(crate) requests: Vec<(GroupId, Request)>,
+    /// Those that were riders, to any group.
+    pub(crate) riders: Vec<(GroupId, Request)>,
     /// By the last ping of any router.
     pub(crate) reaches_catalog: bool,
     /// The most that any router has asked of the query engine without giving its thread back.
@@ -125,6 +127,7 @@ impl Cluster {
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
+            riders: Vec::new(),
             reaches_catalog: false,
             unbroken_work: 0,
             members_format: NEWEST_FORMAT,
@@ -469,7 +472,8 @@ impl Cluster {
                 );
             }
             let Some(shard) = &mut group.shard else { continue };
-            match &message {
+            let unwrapped = as_request(&message);
+            match unwrapped.as_ref().unwrap_or(&message) {
                 RouterMessage::CatalogVintage(told) if told.is_news_to(self.catalog_vintages.get(&to).copied()) => {
                     self.catalog_vintages.insert(to, *told);
                 }
@@ -494,6 +498,7 @@ impl Cluster {
                 RouterMessage::Request { id, request } => {
                     match (self.loss)(to, request) {
                         Lose::Request => continue,
+                        Lose::Reply | Lose::ToOverload if is_unanswered(&message) => {}
                         Lose::Reply => self.doomed_replies.push((router, *id)),
                         Lose::ToOverload => {
                             let (id, result) = (*id, Err(Failure::Overloaded));
@@ -509,6 +514,7 @@ impl Cluster {
                         }
                         Lose::Nothing => {}
                     }
+                    self.riders.extend(unwrapped.is_some().then(|| (to, request.clone())));
                     self.requests.extend((to != GroupId::CATALOG).then(|| (to, request.clone())));
                 }
                 _ => {}
@@ -609,4 +615,14 @@ impl Group {
 
 fn node(group: GroupId) -> NodeId {
     NodeId { group, member: MEMBER }
+}
+
+/// A rider as the ordinary request that it stands for, so that whatever loses or repeats requests meets riders too.
+pub(crate) fn as_request(message: &RouterMessage) -> Option<RouterMessage> {
+    let RouterMessage::Rider { id, rider } = message else { return None };
+    Some(RouterMessage::Request { id: *id, request: rider.to_request() })
+}
+
+fn is_unanswered(message: &RouterMessage) -> bool {
+    matches!(message, RouterMessage::Rider { rider, .. } if rider.answering() == Answering::Never)
 }

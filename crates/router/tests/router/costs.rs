@@ -39,7 +39,8 @@ fn read_in_transaction(cluster: &mut Cluster, id: TransactionId) {
 fn cost(cluster: &mut Cluster, session: u32, work: Work) -> [u64; 3] {
     for number in 1..=2 * REPEATS {
         work(cluster, TransactionId { number, ..id(session) });
-        cluster.pass(3);
+        // A decision may wait for other traffic.
+        cluster.pass(if number % REPEATS == 0 { 25 } else { 3 });
         if number == REPEATS {
             cluster.requests.clear();
         }

@@ -67,7 +67,10 @@ impl Jitter {
         (link, to, term): (LinkId, GroupId, Term),
         message: RouterMessage,
     ) -> Option<RouterMessage> {
-        let RouterMessage::Request { request, .. } = &message else { return Some(message) };
+        let unwrapped = crate::cluster::as_request(&message);
+        let RouterMessage::Request { request, .. } = unwrapped.as_ref().unwrap_or(&message) else {
+            return Some(message);
+        };
         if self.dice.below(1000) < self.copies_per_thousand {
             let id = RequestId(FIRST_COPY + self.dice.below(u64::MAX - FIRST_COPY));
             let message = RouterMessage::Request { id, request: request.clone() };

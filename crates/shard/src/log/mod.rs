@@ -10,6 +10,7 @@ pub(crate) mod marks;
 pub(crate) mod outbox;
 pub(crate) mod outcome_log;
 pub(crate) mod overlay;
+mod riders;
 pub(crate) mod safety;
 pub(crate) mod size_changes;
 pub(crate) mod staged;
@@ -133,7 +134,7 @@ impl Log {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.linger_until
+        self.linger_until.into_iter().chain(self.outbox.poll_timeout()).min()
     }
 
     /// A time for a write.
@@ -291,8 +292,8 @@ impl Log {
         self.timeline.cluster_time(now)
     }
 
-    pub(crate) fn poll_message(&mut self) -> Option<Addressed> {
-        self.outbox.poll()
+    pub(crate) fn poll_message(&mut self, now: Instant) -> Option<Addressed> {
+        self.outbox.poll(now)
     }
 
     pub(crate) fn held_replies(&self) -> usize {

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use waybill_protocol::{LinkId, NodeMessage};
+use waybill_protocol::{Instant, LinkId, NodeMessage};
 
 use crate::base::wait::Round;
 use crate::log::overlay::EntryNumber;
+use crate::log::riders::Riders;
 
 /// What a reply waits for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,23 +18,35 @@ pub(crate) struct Gate {
     pub(super) round: Round,
     /// No client is waiting, so the entry may linger until other traffic carries it.
     pub(super) patient: bool,
+    /// Once it is safe to send, it also waits for another message on its link.
+    pub(super) rides: bool,
 }
 
 impl Gate {
     pub(crate) fn not_before(self, entry: EntryNumber) -> Self {
         Self { entry: self.entry.max(entry), ..self }
     }
+
+    pub(crate) fn riding_if(self, rides: bool) -> Self {
+        Self { rides, ..self }
+    }
 }
 
 pub(super) type Addressed = (LinkId, NodeMessage);
-/// A message is large, and passes through several queues.
-type Held = (LinkId, Box<NodeMessage>);
+
+struct Held {
+    link: LinkId,
+    /// It is large, and passes through several queues.
+    message: Box<NodeMessage>,
+    rides: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Outbox {
     awaiting_entry: BTreeMap<EntryNumber, Vec<(Round, Held)>>,
     awaiting_round: BTreeMap<Round, Vec<Held>>,
     ready: VecDeque<Held>,
+    riders: Riders,
     held: usize,
     committed: EntryNumber,
     /// The latest entry that a client is waiting for.
@@ -46,26 +59,41 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn send(&mut self, link: LinkId, message: NodeMessage, gate: Gate) {
         self.held += 1;
-        let message = Box::new(message);
+        let held = Held { link, message: Box::new(message), rides: gate.rides };
         if gate.entry <= self.committed {
-            return self.pass_entry(gate.round, (link, message));
+            return self.pass_entry(gate.round, held);
         }
         if !gate.patient {
             self.hurry(gate.entry);
         }
-        self.awaiting_entry.entry(gate.entry).or_default().push((gate.round, (link, message)));
+        self.awaiting_entry.entry(gate.entry).or_default().push((gate.round, held));
     }
 
-    fn pass_entry(&mut self, round: Round, addressed: Held) {
-        if round <= self.confirmed {
-            self.ready.push_back(addressed);
+    fn pass_entry(&mut self, round: Round, held: Held) {
+        if round > self.confirmed {
+            self.awaiting_round.entry(round).or_default().push(held);
+        } else if held.rides {
+            // It goes ahead of those that are ready already, so that it can leave with them.
+            self.ready.push_front(held);
         } else {
-            self.awaiting_round.entry(round).or_default().push(addressed);
+            self.ready.push_back(held);
         }
     }
 
-    pub(crate) fn poll(&mut self) -> Option<Addressed> {
-        self.ready.pop_front().inspect(|_| self.held -= 1).map(|(link, message)| (link, *message))
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<Addressed> {
+        while let Some(Held { link, message, rides }) = self.ready.pop_front() {
+            self.held -= 1;
+            if !rides {
+                self.riders.board(link);
+                return Some((link, *message));
+            }
+            self.riders.hold(now, link, *message);
+        }
+        self.riders.poll(now)
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.riders.poll_timeout()
     }
 
     pub(crate) fn held(&self) -> usize {
@@ -104,8 +132,8 @@ impl Outbox {
     pub(crate) fn handle_committed(&mut self, through: EntryNumber) {
         self.committed = through;
         while let Some(first) = self.awaiting_entry.first_entry().filter(|first| *first.key() <= through) {
-            for (round, addressed) in first.remove() {
-                self.pass_entry(round, addressed);
+            for (round, held) in first.remove() {
+                self.pass_entry(round, held);
             }
         }
     }

@@ -40,7 +40,7 @@ impl Log {
         };
         let round =
             if checks_lead && Rule::ConfirmLeadership.holds() { self.outbox.request_round() } else { Round::default() };
-        Gate { entry, round, patient: matches!(safety, Safety::Unhurried { .. }) }
+        Gate { entry, round, patient: matches!(safety, Safety::Unhurried { .. }), rides: false }
     }
 
     pub(crate) fn reply(&mut self, link: LinkId, reply: NodeMessage, gate: Gate) {
@@ -52,5 +52,10 @@ impl Log {
     /// For a message that answers no request, and on which no answer rests.
     pub(crate) fn notify(&mut self, link: LinkId, message: NodeMessage) {
         self.outbox.send(link, message, Gate::default());
+    }
+
+    /// As `notify`, in the same packet as a reply that is `Logged`.
+    pub(crate) fn notify_once_logged(&mut self, link: LinkId, message: NodeMessage) {
+        self.outbox.send(link, message, Gate::default().not_before(self.overlay.latest()));
     }
 }

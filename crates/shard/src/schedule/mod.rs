@@ -106,7 +106,7 @@ impl Scheduler {
 
     pub(crate) fn poll_message(&mut self, env: &Env, log: &mut Log) -> Option<(LinkId, NodeMessage)> {
         let timings = &mut self.waiting.timings;
-        let (link, message) = timings.next_reply.take().or_else(|| log.poll_message())?;
+        let (link, message) = timings.next_reply.take().or_else(|| log.poll_message(env.now().instant))?;
         if let NodeMessage::Reply { id, .. } = message {
             if let Some(arrived) = timings.take(link, id) {
                 let micros_since = |then| u32::try_from((env.now().instant - then).as_micros()).unwrap_or(u32::MAX);
@@ -195,6 +195,10 @@ impl Scheduler {
 
     pub(crate) fn identify_router(&mut self, link: LinkId, router: RouterId, now: Instant) {
         self.routers.identify(link, router, now)
+    }
+
+    pub(crate) fn note_rider(&mut self, link: LinkId) {
+        self.routers.note_rider(link)
     }
 
     pub(crate) fn pin_snapshot(&mut self, link: LinkId, oldest_snapshot: Option<Timestamp>) {

@@ -21,11 +21,12 @@ struct Link {
     router: RouterId,
     heard: Instant,
     oldest_snapshot: Option<Timestamp>,
+    has_had_rider: bool,
 }
 
 impl Routers {
     pub(crate) fn identify(&mut self, link: LinkId, router: RouterId, now: Instant) {
-        self.links.entry(link).or_insert(Link { router, heard: now, oldest_snapshot: None });
+        self.links.entry(link).or_insert(Link { router, heard: now, oldest_snapshot: None, has_had_rider: false });
     }
 
     pub(crate) fn hear(&mut self, link: LinkId, now: Instant) {
@@ -38,6 +39,17 @@ impl Routers {
         if let Some(link) = self.links.get_mut(&link) {
             link.oldest_snapshot = oldest_snapshot;
         }
+    }
+
+    pub(crate) fn note_rider(&mut self, link: LinkId) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.has_had_rider = true;
+        }
+    }
+
+    /// Whether its router may hold a decision back, and knows `DecisionAwaited`.
+    pub(crate) fn has_had_rider(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| link.has_had_rider)
     }
 
     pub(crate) fn close(&mut self, link: LinkId) {

@@ -3,8 +3,8 @@
 use std::cell::{Cell, OnceCell};
 
 use waybill_protocol::{
-    Attempt, DefinitionRequest, Effort, Failure, Instant, LARGE_MESSAGE_BYTES, LinkId, NodeMessage, Reply, Request,
-    RequestId, Timestamp, check_size, encoded_size,
+    Answering, Attempt, DefinitionRequest, Effort, Failure, Instant, LARGE_MESSAGE_BYTES, LinkId, NodeMessage, Reply,
+    Request, RequestId, Timestamp, check_size, encoded_size,
 };
 use waybill_storage::StoreError;
 
@@ -29,6 +29,7 @@ pub(crate) struct Task {
     pub(crate) link: LinkId,
     pub(crate) id: RequestId,
     pub(crate) request: Request,
+    pub(crate) answering: Answering,
     request_bytes: OnceCell<usize>,
     pub(crate) arrived: Instant,
     /// It is new work, and has not yet had a turn at the thread.
@@ -102,6 +103,7 @@ impl Scheduler {
             id,
             is_new: request.demand().is_new(),
             request,
+            answering: Answering::AtOnce,
             request_bytes: OnceCell::new(),
             rank,
             arrived,
@@ -163,7 +165,10 @@ impl Scheduler {
                 return Ok(());
             }
         };
-        let gate = log.gate(safety);
+        if task.answering == Answering::Never {
+            return Ok(());
+        }
+        let gate = log.gate(safety).riding_if(task.answering == Answering::Riding);
         let bytes = encoded_size(&result);
         let result = check_size(bytes).map_err(Failure::Error).and(result);
         let is_page = matches!(result, Ok(Reply::Page(_)));
@@ -174,7 +179,8 @@ impl Scheduler {
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);
-        if bytes < LARGE_MESSAGE_BYTES {
+        // The time that a rider takes says nothing of any queue.
+        if bytes < LARGE_MESSAGE_BYTES && task.answering == Answering::AtOnce {
             self.waiting.timings.note_finished(task.link, task.id, task.arrived, env.now().instant);
         }
         let Task { id, effort, .. } = *task;

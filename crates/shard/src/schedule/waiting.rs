@@ -236,6 +236,7 @@ impl Scheduler {
             }
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
                 txns.note_lock_wait(env, key, matches!(wait, Wait::ToWrite(_)));
+                txns.ask_for_decision(log, key);
                 let is_open = writer(&task.request).is_some_and(|(attempt, _)| txns.note_parked(attempt, ticket));
                 if !is_open && txns.has_quiet_holder(env, key, REPORTED_AFTER) {
                     self.plain_waits.report(log, &task);

@@ -1,7 +1,7 @@
 //! Which handler serves each request.
 
 use waybill_document::Code;
-use waybill_protocol::{Reply, Request, RightOfWay, Rule, WriteScope};
+use waybill_protocol::{CommitRequest, Reply, Request, RightOfWay, Rule, WriteScope};
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result, fail};
@@ -136,7 +136,15 @@ fn serve(
             }
         },
         Request::Commit(request) => {
-            voting::serve_commit(env, log, data, ledger, txns, scheduler, migrations, store, cached, request, progress)?
+            let served = voting::serve_commit(
+                env, log, data, ledger, txns, scheduler, migrations, store, cached, request, progress,
+            )?;
+            if let CommitRequest::Precommit(precommit) = request
+                && scheduler.routers().has_had_rider(task.link)
+            {
+                txns.expect_decision(log, precommit.attempt, task.link);
+            }
+            served
         }
         Request::Ledger(request) => {
             sessions::serve_ledger(env, log, data, ledger, txns, migrations, store, request, progress)?

@@ -209,6 +209,16 @@ impl Locks {
         }
     }
 
+    /// Whether anyone is waiting for its holders to go.
+    pub(crate) fn is_wanted(&self, key: &LockKey) -> bool {
+        self.by_key.get(key).is_some_and(|lock| {
+            !lock.readers.is_empty()
+                || !lock.writers.is_empty()
+                || !lock.followers.is_empty()
+                || lock.kept_for.is_some()
+        })
+    }
+
     pub(crate) fn is_held_alone(&self, key: &LockKey) -> bool {
         self.by_key.get(key).is_some_and(|lock| lock.mode == Mode::Exclusive && !lock.holders.is_empty())
     }

@@ -6,6 +6,7 @@
 //!
 //! A transaction goes from `open`, where `statements` adds to it, through `votes` to `prepared`, and ends in `commit`.
 
+mod awaited;
 mod commit;
 mod contention;
 pub(crate) mod context;

@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use waybill_document::{Equalities, FieldDigest, trusted};
 use waybill_protocol::{
-    Attempt, CollectionId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, SessionId, Timestamp,
+    Attempt, CollectionId, Instant, LinkId, ParticipantList, PrecommitRecord, Receipt, Rule, SessionId, Timestamp,
     TransactionId,
 };
 use waybill_storage::{Mutation, Table};
@@ -69,6 +69,8 @@ pub(crate) struct PreparedTransaction {
     pub(crate) given_session: Option<SessionId>,
     /// As in `Prepare`.
     pub(crate) is_contended: bool,
+    /// The link on which its decision may be held back, until that has been asked for.
+    pub(super) deciding_link: Option<LinkId>,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
 }
@@ -112,6 +114,7 @@ impl PreparedTransaction {
             precommit_date: None,
             given_session: None,
             is_contended: false,
+            deciding_link: None,
             locks: Vec::new(),
             receipt: None,
         }
@@ -208,6 +211,14 @@ impl PreparedTransactions {
 
     pub(super) fn note_stranded(&mut self, attempt: Attempt, now: Instant) {
         self.by_attempt.get_mut(&attempt).into_iter().for_each(|prepared| prepared.stranded_at = Some(now));
+    }
+
+    pub(super) fn note_deciding_link(&mut self, attempt: Attempt, link: LinkId) {
+        self.by_attempt.get_mut(&attempt).into_iter().for_each(|prepared| prepared.deciding_link = Some(link));
+    }
+
+    pub(super) fn take_deciding_link(&mut self, attempt: Attempt) -> Option<LinkId> {
+        self.by_attempt.get_mut(&attempt)?.deciding_link.take()
     }
 
     pub(crate) fn attempt_of(&self, id: TransactionId) -> Option<Attempt> {

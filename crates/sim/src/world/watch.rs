@@ -8,7 +8,7 @@ use waybill_document::{Code, field, trusted};
 use waybill_node::ShardStatus;
 use waybill_protocol::{
     Backlog, BackupPage, CommitRequest, DefinitionRequest, Failure, GlobalIndex, GlobalRequest, GroupId, LogIndex,
-    MemberId, NodeMessage, Records, RecordsRequest, Reply, Request, RouterMessage, Stall, StatementResult, Term,
+    MemberId, NodeMessage, Records, RecordsRequest, Reply, Request, Rider, RouterMessage, Stall, StatementResult, Term,
     Transfer, Transferred, Vote, request,
 };
 use waybill_storage::{LogPosition, MemoryStore, ReplicaStore};
@@ -107,6 +107,8 @@ impl World {
             RouterMessage::Request { request: Request::Commit(CommitRequest::Claim(_)), .. } => {
                 (Some(Stage::Claim), None)
             }
+            RouterMessage::Rider { rider: Rider::Decide(_), .. } => (Some(Stage::Decide), None),
+            RouterMessage::Rider { rider: Rider::Claim(_), .. } => (Some(Stage::Claim), None),
             RouterMessage::RequireFormat(_) => (Some(Stage::RequireFormat), None),
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
@@ -148,6 +150,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. }
             | NodeMessage::CatalogServes
+            | NodeMessage::DecisionAwaited
             | NodeMessage::CatalogVintage(_)
             | NodeMessage::RelayIsFull(_)
             | NodeMessage::Timing { .. }

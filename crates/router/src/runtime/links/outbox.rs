@@ -49,6 +49,7 @@ impl Links {
         has_room: impl Fn(NodeId, usize) -> bool,
         mut apply: impl FnMut(Effect<'_>),
     ) {
+        self.send_overdue_riders(now);
         // They go in their first order, and once each.
         let was_holding_back = !self.held_back.is_empty();
         if was_holding_back {
@@ -133,7 +134,7 @@ impl Links {
                 None => apply(Effect::Send { to, message }),
             };
             if group.primary == Some(addressee) && via == group.detour.via() {
-                group.take_riders().for_each(|rider| send(&rider));
+                group.riders.board(now).for_each(|rider| send(&rider));
             }
             send(message);
             if let Some(started) = unsent_since {
