@@ -86,6 +86,11 @@ impl ClaimPlacement {
         std::iter::once(self.holder(claim_replica)).chain(self.moving.get(&claim_replica).copied())
     }
 
+    /// The group of each of the bucket's claim replicas, unless any is moving.
+    pub fn homes_of(&self, bucket: Bucket) -> Option<[GroupId; CLAIM_REPLICAS_PER_BUCKET]> {
+        bucket.iter().all(|it| !self.moving.contains_key(it)).then(|| bucket.map(|it| self.holder(it)))
+    }
+
     /// Those that hold a claim replica, or are being given one.
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.holders.iter().chain(self.moving.values()).copied().collect()

@@ -6,6 +6,7 @@
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `five` checks the gate of a larger group, and changes of its size, and `returning` that machines which were replaced cannot form the group again.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
+//! `riders` checks that a retryable write may ask only three of them.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
 //! `founding` checks that `waybill cluster init` founds no group twice.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
@@ -27,6 +28,7 @@ mod lost_claim_replicas;
 mod read_locks;
 mod replacement;
 mod returning;
+mod riders;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -39,6 +41,7 @@ fn main() {
     report(claims::Claims { claim_replicas: 5, routers: &claims::WITH_WRITES[..3], without: None });
     report(anchors::Anchors { claim_replicas: 5, without: None });
     report(claim_replicas::ClaimReplicas { groups: 3, moves_max: 4, claims_max: 3, without: None });
+    report(riders::Riders { without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
@@ -108,6 +111,7 @@ impl Checkable for loss::Loss {}
 impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
+impl Checkable for riders::Riders {}
 impl Checkable for returning::Returning {}
 impl Checkable for claim_replicas::ClaimReplicas {}
 

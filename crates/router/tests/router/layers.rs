@@ -80,6 +80,7 @@ const CALLS_INTO_RECOVERY: &[(&str, &[&str])] = &[
             "refresh_loss_watermarks",
         ],
     ),
+    ("commit/claims/canvass.rs", &["may_be_blind"]),
     ("commit/claims/claim.rs", &["check_claim", "epoch", "note_refused", "witness_write"]),
     ("commit/mod.rs", &["review_losses"]),
     ("commit/settle.rs", &["confirm_refusal", "overrule_successors", "settle_in_doubt_after_loss"]),

@@ -59,6 +59,7 @@ mod renewals;
 mod replays;
 mod reruns;
 mod reservations;
+mod riders;
 mod snapshots;
 mod streams;
 mod transactions;

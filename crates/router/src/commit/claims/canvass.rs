@@ -1,6 +1,6 @@
 //! Taking one claim to its session's claim replicas, wherever they are, until three have ruled.
 //!
-//! All five are asked, so that the number is known to have been used while any of them is left.
+//! All five are asked, or told by a rider, so that the number is known to have been used while any of them is left.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use waybill_protocol::{Claim, ClaimResult, GroupId, RouterMessage, Stall};
 
 use super::Coordinator;
 use super::quorum::{ClaimQuorum, ClaimResults};
+use super::shortlist::Shortlist;
 use crate::error::Cause;
 use crate::runtime::{Backoff, Calls, cut_off};
 
@@ -81,6 +82,9 @@ impl<'w> Canvass<'w> {
 
     /// Returns once a majority has ruled, or it seems that none will. It never insists.
     pub(super) async fn run_briefly(&mut self) {
+        if self.claim.is_for_write() && self.try_shortlist().await {
+            return;
+        }
         let (worker, mut backoff) = (self.worker, PAUSES);
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
@@ -95,13 +99,34 @@ impl<'w> Canvass<'w> {
                 return;
             }
             self.ask(&claim_placement, false);
-            match worker.until(now + backoff.pause(), pin!(self.listen(&claim_placement))).await {
+            match worker.until(give_up_at.min(now + backoff.pause()), pin!(self.listen(&claim_placement))).await {
                 Some(Some(_)) => return,
                 Some(None) => worker.sleep(backoff.pause()).await,
                 None => {}
             }
             backoff.double();
         }
+    }
+
+    /// Whether a majority has ruled in the time that it usually takes. Only then are riders sent, so no group gets the claim twice.
+    async fn try_shortlist(&mut self) -> bool {
+        let (worker, claim_placement) = (self.worker, self.worker.process().claim_placement.get());
+        // A rider that is overtaken leaves a gap in its row's run of numbers, by which a blind bucket's new IDs are known.
+        if worker.recovery().may_be_blind(self.claim.id.session) {
+            return false;
+        }
+        let Some(Shortlist { asked, riding, patience }) =
+            Shortlist::new(worker, &claim_placement, self.quorum.bucket())
+        else {
+            return false;
+        };
+        asked.into_iter().for_each(|group| self.ask_group(group));
+        let verdict =
+            worker.until(worker.now().instant + patience, pin!(self.listen(&claim_placement))).await.flatten();
+        if verdict.is_some() {
+            riding.into_iter().for_each(|group| worker.tell_of_claim(group, self.claim.id));
+        }
+        verdict.is_some()
     }
 
     fn ask_group(&mut self, group: GroupId) {

@@ -1,11 +1,13 @@
 //! Winning a transaction's ID, or a retryable write's number, from the session's claim replicas.
 //!
-//! `claim` has the protocol, `quorum` counts results, `canvass` asks and waits for them, and `replicas` knows where to ask.
+//! `claim` has the protocol, `quorum` counts results, `canvass` asks and waits for them, `replicas` knows where they are, and
+//! `shortlist` picks those that a write asks first.
 
 mod canvass;
 mod claim;
 mod quorum;
 mod replicas;
+mod shortlist;
 
 pub(crate) use self::claim::{aborted, defeat};
 pub(super) use self::quorum::MAJORITY;

@@ -381,7 +381,7 @@ impl Recovery {
     }
 
     /// Also true while this router has still to find out.
-    pub(super) fn may_be_blind(&self, session: SessionId) -> bool {
+    pub(in crate::commit) fn may_be_blind(&self, session: SessionId) -> bool {
         self.may_find(|old| old.is_blind(session))
     }
 

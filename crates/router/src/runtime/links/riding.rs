@@ -1,9 +1,10 @@
 //! Sending the requests that nobody waits for, and seeing that none is held for long; see `runtime::riders`.
 
-use waybill_protocol::{GroupId, Instant, RequestId, Rider, RouterMessage, request};
+use waybill_protocol::{GroupId, Instant, RequestId, Rider, RouterMessage, TransactionId, request};
 
 use super::outbox::Outgoing;
 use super::{Links, NodeId};
+use crate::runtime::ClaimTime;
 
 impl Links {
     /// Whether the primary is answering, and was sent something at least this often between the last two pings.
@@ -29,6 +30,18 @@ impl Links {
             self.send_riders(group);
         }
         id
+    }
+
+    /// It is dropped if the group has no primary, or loses it first.
+    pub(crate) fn send_riding_claim(&mut self, now: Instant, group: GroupId, write: TransactionId) {
+        if self.groups.get(&group).is_some_and(|group| group.primary.is_some()) {
+            self.last_id.0 += 1;
+            self.hold(now, group, RouterMessage::Rider { id: self.last_id, rider: Rider::Claim(write) });
+        }
+    }
+
+    pub(crate) fn claim_time(&self, now: Instant, group: GroupId) -> Option<ClaimTime> {
+        self.groups.get(&group)?.claim_times.expected(now)
     }
 
     pub(crate) fn handle_decision_awaited(&mut self, now: Instant, from: NodeId) {
