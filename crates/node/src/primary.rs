@@ -82,8 +82,9 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
-        let is_hurried = self.shard.holds_up_others()
-            || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
+        let is_contended = self.shard.holds_up_others();
+        let is_hurried =
+            is_contended || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }
@@ -93,7 +94,8 @@ impl Primary {
         {
             let round = self.pace.is_brisk().then(|| self.shard.take_confirmation()).flatten();
             let (operations, proposed) = (Batch::operations(&entry), now.instant);
-            if is_hurried {
+            // Any other entry reaches the second secondary in a batch, which halves the packets between members.
+            if is_contended {
                 replica.hurry_next_entry();
             }
             self.in_flight.push_back(Proposal { index: replica.propose(entry), number, operations, proposed, round });
