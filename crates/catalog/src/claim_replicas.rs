@@ -4,15 +4,21 @@
 //! moves are numbered by compare-and-set on `revision`, and that none begins before the last has ended.
 //!
 //! At rest, no group has more than two of a bucket's five claim replicas unless it is the only data group, so one election holds
-//! up nobody else. From four data groups on, none has more than one.
+//! up nobody else. From four data groups on, none has more than one. Beyond five groups there is a choice, and `Gain` makes it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::Result;
 use waybill_protocol::{Bucket, CLAIM_REPLICAS_PER_BUCKET, ClaimReplica, GroupId};
 
-use crate::fields::{group_id, list, malformed, number};
+use crate::fields::{group_id, list, list_if_any, malformed, number};
+
+/// The most of a bucket's claim replicas that can fall silent and leave a majority.
+const PER_ZONE_MAX: usize = CLAIM_REPLICAS_PER_BUCKET / 2;
+/// A zone with few groups takes no more than this many times the mean for each, though that leaves other zones crowded.
+const LOAD_OVER_MEAN_MAX: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClaimPlacement {
@@ -28,11 +34,38 @@ pub struct ClaimPlacement {
     holders: Vec<GroupId>,
     /// The move that is under way, with each claim replica's recipient.
     moving: BTreeMap<ClaimReplica, GroupId>,
+    conditions: GroupConditions,
+}
+
+/// What the balancer has seen of the groups for some time. It is stored, so that all routers plan the same moves.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupConditions {
+    /// They have far more reads and writes than the rest.
+    pub busy: BTreeSet<GroupId>,
+    /// The zone of each one's primary, as in a `Place`. A group is silent while it replaces a primary that has gone with its zone.
+    pub zones: BTreeMap<GroupId, u32>,
+}
+
+/// What a move does for its bucket, most important first. A move is made only if this is above the default, so the moves come to an end.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Gain {
+    ends_excess: bool,
+    /// Each of these is -1 if it does the opposite.
+    leaves_crowded_zone: i8,
+    leaves_busy_group: i8,
+    evens_out: bool,
+}
+
+impl GroupConditions {
+    /// With fewer zones, some zone must have most of each bucket.
+    pub fn has_enough_zones(&self) -> bool {
+        BTreeSet::from_iter(self.zones.values()).len() * PER_ZONE_MAX >= CLAIM_REPLICAS_PER_BUCKET
+    }
 }
 
 impl Default for ClaimPlacement {
     fn default() -> Self {
-        let (members, departed, moving) = Default::default();
+        let (members, departed, moving, conditions) = Default::default();
         Self {
             revision: 0,
             version: 0,
@@ -40,6 +73,7 @@ impl Default for ClaimPlacement {
             departed,
             holders: vec![GroupId::CATALOG; ClaimReplica::COUNT],
             moving,
+            conditions,
         }
     }
 }
@@ -51,7 +85,7 @@ impl ClaimPlacement {
     pub fn to_document(&self) -> RawDocumentBuf {
         let destination =
             |claim_replica| self.moving.get(&claim_replica).copied().unwrap_or(self.holder(claim_replica));
-        rawdoc! {
+        let mut document = rawdoc! {
             "_id": Self::ID,
             "revision": self.revision as i64,
             "version": self.version as i64,
@@ -59,7 +93,14 @@ impl ClaimPlacement {
             "departed": ids(self.departed.iter().copied()),
             "holders": ids(self.holders.iter().copied()),
             "destinations": ids(ClaimReplica::all().map(destination)),
+        };
+        if self.conditions != GroupConditions::default() {
+            let GroupConditions { busy, zones } = &self.conditions;
+            document.append(bson::cstr!("busy"), ids(busy.iter().copied()));
+            document.append(bson::cstr!("zoned"), ids(zones.keys().copied()));
+            document.append(bson::cstr!("zones"), zones.values().map(|&zone| i64::from(zone)).collect::<RawArrayBuf>());
         }
+        document
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
@@ -68,7 +109,13 @@ impl ClaimPlacement {
         if holders.len() != ClaimReplica::COUNT || destinations.len() != ClaimReplica::COUNT {
             return Err(malformed("holders"));
         }
+        let zones = list_if_any(document, "zones", |zone| u32::try_from(zone.as_i64()?).ok())?;
+        let conditions = GroupConditions {
+            busy: list_if_any(document, "busy", group_id)?.into_iter().collect(),
+            zones: list_if_any(document, "zoned", group_id)?.into_iter().zip(zones).collect(),
+        };
         Ok(Self {
+            conditions,
             revision: number(document, "revision")?,
             version: number(document, "version")?,
             members: groups("members")?.into_iter().collect(),
@@ -131,6 +178,14 @@ impl ClaimPlacement {
         next.departed.insert(group).then_some(next)
     }
 
+    pub fn conditions(&self) -> &GroupConditions {
+        &self.conditions
+    }
+
+    pub fn with_conditions(&self, conditions: &GroupConditions) -> Option<Self> {
+        (self.conditions != *conditions).then(|| Self { conditions: conditions.clone(), ..self.clone() })
+    }
+
     /// Only once every recipient has opened its claim replicas.
     pub fn with_move_ended(&self) -> Self {
         let mut next = self.clone();
@@ -168,15 +223,54 @@ impl ClaimPlacement {
     }
 
     fn best_move(&self, bucket: Bucket, loads: &BTreeMap<GroupId, usize>) -> Option<(ClaimReplica, GroupId)> {
-        let has_room = |group| self.count_in(bucket, group) < self.share_of(group);
-        let with_room = loads.iter().filter(|&(&group, _)| has_room(group));
-        let (&recipient, &least) = with_room.min_by_key(|&(&group, &load)| (self.count_in(bucket, group), load))?;
-        let offers = bucket.into_iter().filter_map(|claim_replica| {
-            let (is_excess, load) = (self.is_excess(bucket, claim_replica), *loads.get(&self.holder(claim_replica))?);
-            let evens_out = self.members.len() > CLAIM_REPLICAS_PER_BUCKET && load > least + 1;
-            (is_excess || evens_out).then_some((is_excess, load, claim_replica))
+        // Among groups in the same condition, only the emptiest is worth considering.
+        let mut recipients = BTreeMap::new();
+        for (&group, &load) in loads {
+            let (count, condition) = (self.count_in(bucket, group), (self.zone_of(group), self.is_busy(group)));
+            if count < self.share_of(group) {
+                let best = recipients.entry(condition).or_insert((count, load, group));
+                *best = (count, load, group).min(*best);
+            }
+        }
+        let moves =
+            bucket.into_iter().flat_map(|claim_replica| recipients.values().map(move |&it| (claim_replica, it)));
+        let offers = moves.filter_map(|(claim_replica, recipient @ (.., to))| {
+            let load = *loads.get(&self.holder(claim_replica))?;
+            let gain = self.gain(bucket, claim_replica, to, loads);
+            // A move that is made anyway goes to the emptiest group, whether or not that evens out.
+            let rank = (Gain { evens_out: false, ..gain }, Reverse(recipient), load, claim_replica);
+            (gain > Gain::default()).then_some((rank, (claim_replica, to)))
         });
-        offers.max().map(|(.., claim_replica)| (claim_replica, recipient))
+        offers.max().map(|(_, best)| best)
+    }
+
+    /// `loads` has the groups that answer, with the donor and the recipient among them.
+    fn gain(&self, bucket: Bucket, claim_replica: ClaimReplica, to: GroupId, loads: &BTreeMap<GroupId, usize>) -> Gain {
+        let (from, has_choice) = (self.holder(claim_replica), self.members.len() > CLAIM_REPLICAS_PER_BUCKET);
+        let fills_zone = |group| {
+            let others = bucket.into_iter().filter(|&it| it != claim_replica).map(|it| self.zone_of(self.holder(it)));
+            let zone = self.zone_of(group);
+            zone.is_some() && others.filter(|&other| other == zone).count() >= PER_ZONE_MAX
+        };
+        // A claim replica is silent while it moves, so a bucket that lacks one already moves no other for these reasons.
+        let may_improve = has_choice && bucket.iter().all(|&it| loads.contains_key(&self.holder(it)));
+        let has_room = loads[&to] * self.members.len() < LOAD_OVER_MEAN_MAX * ClaimReplica::COUNT;
+        let change =
+            |before: bool, after: bool, counts: bool| i8::from(before && !after && counts) - i8::from(after && !before);
+        Gain {
+            ends_excess: self.is_excess(bucket, claim_replica),
+            leaves_crowded_zone: change(fills_zone(from), fills_zone(to), may_improve && has_room),
+            leaves_busy_group: change(self.is_busy(from), self.is_busy(to), may_improve),
+            evens_out: has_choice && loads[&from] > loads[&to] + 1,
+        }
+    }
+
+    fn zone_of(&self, group: GroupId) -> Option<u32> {
+        self.conditions.zones.get(&group).copied()
+    }
+
+    fn is_busy(&self, group: GroupId) -> bool {
+        self.conditions.busy.contains(&group)
     }
 
     /// The most of one bucket's claim replicas that the group should have.
@@ -220,7 +314,7 @@ mod tests {
     use super::*;
 
     fn settled(mut claim_placement: ClaimPlacement) -> ClaimPlacement {
-        for _ in 0..10 {
+        for _ in 0..20 {
             let Some(moving) = claim_placement.with_move_begun(|_| true) else { return claim_placement };
             assert!(moving.with_move_begun(|_| true).is_none());
             assert!(claim_placement.version == 0 || moving.moving.len() <= ClaimReplica::buckets().count());
@@ -257,6 +351,64 @@ mod tests {
             assert_spread(&claim_placement);
             assert!(!claim_placement.groups().contains(&group) && claim_placement.with_member(group).is_none());
         }
+    }
+
+    fn of_groups(count: u32) -> ClaimPlacement {
+        (0..count).fold(ClaimPlacement::default(), |so_far, id| settled(so_far.with_member(GroupId(id)).unwrap()))
+    }
+
+    fn conditions(groups: u32, busy: &[u32], zone_of: impl Fn(u32) -> u32) -> GroupConditions {
+        let zones = (0..groups).map(|id| (GroupId(id), zone_of(id))).collect();
+        GroupConditions { busy: busy.iter().copied().map(GroupId).collect(), zones }
+    }
+
+    fn crowded_buckets(claim_placement: &ClaimPlacement) -> usize {
+        let is_crowded = |bucket: &Bucket| {
+            let zones = bucket.map(|it| claim_placement.zone_of(claim_placement.holder(it)));
+            zones.iter().any(|zone| zones.iter().filter(|other| *other == zone).count() > 2)
+        };
+        ClaimReplica::buckets().filter(is_crowded).count()
+    }
+
+    #[test]
+    fn no_zone_leads_three_of_a_bucket_and_busy_groups_hold_none_until_they_are_calm() {
+        for (groups, busy) in [(6, &[4][..]), (12, &[0, 3, 7]), (60, &[1, 2, 59])] {
+            let mut claim_placement = of_groups(groups);
+            // The second is as after a zone's outage, when the primaries have been spread afresh.
+            for width in [2, 1] {
+                let conditions = conditions(groups, busy, |id| id / width % 3);
+                claim_placement = settled(claim_placement.with_conditions(&conditions).unwrap());
+                assert_eq!((claim_placement.conditions(), crowded_buckets(&claim_placement)), (&conditions, 0));
+                assert!(claim_placement.is_spread() && claim_placement.groups().is_disjoint(&conditions.busy));
+            }
+            claim_placement = settled(claim_placement.with_conditions(&conditions(groups, &[], |id| id % 3)).unwrap());
+            assert_eq!((claim_placement.groups().len(), crowded_buckets(&claim_placement)), (groups as usize, 0));
+            assert_spread(&claim_placement);
+        }
+    }
+
+    #[test]
+    fn a_zones_only_group_is_not_given_a_claim_replica_of_every_bucket() {
+        let lopsided = conditions(40, &[], |id| if id == 0 { 2 } else { id % 2 });
+        let claim_placement = settled(of_groups(40).with_conditions(&lopsided).unwrap());
+        assert_eq!(claim_placement.at_rest()[&GroupId(0)].len(), 16);
+    }
+
+    #[test]
+    fn a_busy_group_keeps_its_claim_replicas_if_they_would_have_to_share_another_or_one_is_silent() {
+        let busy = GroupConditions { busy: [GroupId(0)].into(), ..GroupConditions::default() };
+        assert!(of_groups(5).with_conditions(&busy).unwrap().with_move_begun(|_| true).is_none());
+        let moving = of_groups(8).with_conditions(&busy).unwrap().with_move_begun(|it| it != GroupId(1)).unwrap();
+        let moves_one = |bucket: &Bucket| moving.homes_of(*bucket).is_none();
+        let leaves_busy = |bucket: &Bucket| {
+            bucket.iter().any(|&it| moving.holder(it) == GroupId(0) && moving.moving.contains_key(&it))
+        };
+        assert!(
+            ClaimReplica::buckets()
+                .filter(moves_one)
+                .filter(leaves_busy)
+                .all(|it| moving.count_in(it, GroupId(1)) == 0)
+        );
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub use access::{
 pub use balance::{Cut, Jumbo, Run, Shift};
 pub use binding::{Binding, natural_direction};
 pub use buckets::Buckets;
-pub use claim_replicas::ClaimPlacement;
+pub use claim_replicas::{ClaimPlacement, GroupConditions};
 pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};

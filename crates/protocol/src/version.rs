@@ -48,6 +48,8 @@ impl VersionGate {
     pub const TIMINGS: Self = Self(32);
     /// Decisions, their replies and retryable writes' claims may wait for other traffic.
     pub const RIDERS: Self = Self(32);
+    /// The claim placement names the busy groups, and the zone that each group is led from.
+    pub const CLAIM_CONDITIONS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

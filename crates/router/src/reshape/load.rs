@@ -7,7 +7,7 @@
 //! does not change its excess, so the remedy cannot hide its own cause, and undo itself.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waybill_catalog::CollectionEntry;
@@ -141,6 +141,22 @@ impl Loads {
         spared.truncate(self.spells.len() / GROUPS_PER_SPARED);
         spared.sort_unstable();
         spared
+    }
+
+    /// The groups that should hold no claim replica: those that have been busy for so long, and those of `relieved` that are not yet calm.
+    pub(super) fn to_relieve_of_claims(
+        &self,
+        now: Instant,
+        busy_for: Duration,
+        relieved: &BTreeSet<GroupId>,
+    ) -> BTreeSet<GroupId> {
+        let is_due = |(group, spell): &(&GroupId, &Spell)| match relieved.contains(group) {
+            true => !(spell.level == Level::Calm && spell.has_lasted),
+            false => spell.level == Level::Busy && now - spell.since >= busy_for,
+        };
+        let mut due: Vec<_> = self.spells.iter().filter(is_due).collect();
+        due.sort_by_key(|(group, spell)| (!relieved.contains(group), Reverse(spell.excess)));
+        due.into_iter().map(|(&group, _)| group).take(self.spells.len() / GROUPS_PER_SPARED).collect()
     }
 }
 

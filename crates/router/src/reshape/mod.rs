@@ -5,6 +5,7 @@
 
 mod balancer;
 mod census;
+mod conditions;
 mod jobs;
 mod load;
 mod plan;

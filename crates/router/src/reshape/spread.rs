@@ -70,6 +70,11 @@ impl Balancer {
         view.leads.values().any(|(lead, _)| lead.place.zone == zone || lead.backups_zones.contains(&zone))
     }
 
+    /// A group whose members are all in one place has none.
+    pub(super) fn zones_of_primaries(&self) -> Vec<(GroupId, u32)> {
+        lock(&self.process().spread.0).leads.iter().map(|(&group, (lead, _))| (group, lead.place.zone)).collect()
+    }
+
     pub(crate) fn handle_lead(&self, group: GroupId, lead: Lead) {
         let (mut view, now) = (lock(&self.process().spread.0), self.now().instant);
         match view.leads.get(&group) {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{CommitRequest, GroupId, RecordsRequest, Request, TransactionId};
+use waybill_protocol::{
+    CommitRequest, GroupId, Lead, MemberId, NodeMessage, Place, RecordsRequest, Request, Term, TransactionId,
+};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -388,5 +390,29 @@ fn a_first_statement_soon_does_without_a_claim_replica_that_is_paused_or_full() 
         cluster.write_in(0, id(session), vec![add(0, 1)]).unwrap();
         assert!(cluster.instant() - began <= Duration::from_millis(15));
         cluster.commit(0, id(session), None).unwrap();
+    }
+}
+
+#[test]
+fn claim_replicas_follow_the_primaries_zones_so_that_no_transaction_waits_for_the_loss_of_one() {
+    let sparing = Sparing { after_busy_for: Duration::from_secs(10), ..Sparing::default() };
+    let balancer_period = Some(Duration::from_millis(200));
+    let mut cluster = Cluster::configured(9, |config| Config { balancer_period, sparing, ..config });
+    for number in 1..=4 {
+        for (router, group) in (0..3).flat_map(|router| (0..9).map(move |group| (router, group))) {
+            let (worker, place) = (cluster.worker(router), Place { zone: group / 3, machine: group });
+            let lead = Lead { term: Term(1), place, successors: Vec::new(), backups_zones: Vec::new() };
+            let primary = NodeId { group: GroupId(group), member: MemberId(1) };
+            worker.handle_message(worker.now(), primary, NodeMessage::Lead(lead));
+        }
+        commit_in_each_session(&mut cluster, number);
+    }
+    for zone in 0..3 {
+        let groups = || (3 * zone..3 * zone + 3).map(GroupId);
+        groups().for_each(|group| cluster.lose_primary(group));
+        let began = cluster.instant();
+        assert_all_are_spent(&mut cluster, 4);
+        assert!(cluster.instant() - began <= Duration::from_millis(3) * SESSIONS);
+        groups().for_each(|group| cluster.elect(group));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use futures::future::join_all;
-use waybill_catalog::{ClaimPlacement, GroupEntry, SystemCollection};
+use waybill_catalog::{ClaimPlacement, GroupConditions, GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{ClaimReplica, GroupId, Instant, request};
 
@@ -65,6 +65,19 @@ impl Coordinator {
         let message =
             format!("the seats of group {} must go to a group that does not answer", GroupEntry::name_of(group));
         Err(Cause::new(Code::HostUnreachable, message))
+    }
+
+    /// Stores what `review` makes of the conditions that claim replicas are placed by, and moves them to suit. Nobody waits for that.
+    pub(crate) fn review_group_conditions(&self, review: impl FnOnce(&GroupConditions) -> GroupConditions) {
+        let claim_placement = self.process().claim_placement.get();
+        if claim_placement.revision > 0
+            && let Some(next) = claim_placement.with_conditions(&review(claim_placement.conditions()))
+        {
+            self.start_chore(Chore::MoveClaimReplicas, async |worker| {
+                worker.store_claim_placement(next).await?;
+                worker.place_claim_replicas(|_| None, |_| true).await.map(drop)
+            });
+        }
     }
 
     /// For a claim that did not find a claim replica where it was meant to be, or found one where it was not.
