@@ -6,7 +6,7 @@
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `five` checks the gate of a larger group, and changes of its size, and `returning` that machines which were replaced cannot form the group again.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
-//! `riders` checks that a retryable write may ask only three of them.
+//! `riders` checks that a retryable write may ask only three of them, and `claiming_writes` that it may carry its claim to a group with all five.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
 //! `founding` checks that `waybill cluster init` founds no group twice.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
@@ -15,6 +15,7 @@
 
 mod anchors;
 mod claim_replicas;
+mod claiming_writes;
 mod claims;
 mod commit;
 mod epochs;
@@ -42,6 +43,7 @@ fn main() {
     report(anchors::Anchors { claim_replicas: 5, without: None });
     report(claim_replicas::ClaimReplicas { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(riders::Riders { without: None });
+    report(claiming_writes::ClaimingWrites { moves_max: 5, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
@@ -98,6 +100,7 @@ trait Checkable:
     + 'static
 {
 }
+impl Checkable for claiming_writes::ClaimingWrites {}
 impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
 impl Checkable for epochs::Epochs {}

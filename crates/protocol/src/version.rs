@@ -50,6 +50,8 @@ impl VersionGate {
     pub const RIDERS: Self = Self(32);
     /// The claim placement names the busy groups, and the zone that each group is led from.
     pub const CLAIM_CONDITIONS: Self = Self(32);
+    /// A retryable write may carry its own claim, to a group that has all of its session's claim replicas.
+    pub const CLAIMING_WRITES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

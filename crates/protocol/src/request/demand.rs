@@ -62,7 +62,9 @@ impl Request {
                 Staging::Unlimited,
             ),
             Self::Write(write) => match write.scope {
-                WriteScope::Alone { .. } => (Work::New, Urgency::Ordinary, Staging::ShareOf(write.collection.id)),
+                WriteScope::Alone { .. } | WriteScope::Claiming { .. } => {
+                    (Work::New, Urgency::Ordinary, Staging::ShareOf(write.collection.id))
+                }
                 WriteScope::Transaction { participation, .. } => (
                     new_if(participation.sequence == 0),
                     head_start_if(write.statements.len() <= SHORT_BATCH),

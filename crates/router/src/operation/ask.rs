@@ -70,9 +70,10 @@ impl Operation {
         group: GroupId,
         write: Write,
     ) -> Result<(Write, Written), Fault> {
-        let (Request::Write(write), written) = self.ask(route, group, write).await? else {
+        let (Request::Write(mut write), written) = self.ask(route, group, write).await? else {
             unreachable!("a request comes back as the kind that it was sent as")
         };
+        self.note_write_claimed(&mut write.scope);
         if let WriteScope::Transaction { snapshot, .. } = write.scope {
             let time = written.refreshed_to.unwrap_or(snapshot);
             // A first statement that names no time has been shown nothing yet, and so may as well have come after the loss.
@@ -159,6 +160,13 @@ impl Operation {
                     {
                         *collection = route.reference(group);
                     }
+                }
+                Err(Failure::Unclaimed) => {
+                    let Request::Write(Write { scope: scope @ WriteScope::Claiming { .. }, .. }) = &mut request else {
+                        return Err(unexpected_reply().into());
+                    };
+                    self.settle_write_claim().await?;
+                    self.note_write_claimed(scope);
                 }
                 Err(failure) => return Err(failure.into_error().unwrap_or_else(unexpected_reply).into()),
             }

@@ -14,7 +14,7 @@ impl Operations {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
     pub async fn begin(&self, context: Context) -> Result<Operation> {
         let mut operation = self.begin_beside_claim(context, None).await?;
-        operation.await_claim().await?;
+        operation.await_first_claim().await?;
         Ok(operation)
     }
 
@@ -66,12 +66,12 @@ impl Operations {
             operation.user = user;
         }
         if let Some(id) = operation.retryable_id() {
-            let claimed = operation.limit.clone().apply(std::pin::pin!(Box::pin(self.claim_for_write(id)))).await;
+            let claimed = operation.limit.clone().apply(std::pin::pin!(operation.begin_write_claim(id))).await;
             claimed.map_err(|cause| operation.fail(cause))?;
         }
         // Each write is checked too. But no earlier statement should fail in a way that invites a rerun.
         if matches!(context.mode, Mode::Transaction { start: true, .. }) && operation.may_be_replay() {
-            operation.await_claim().await?;
+            operation.await_first_claim().await?;
             let checked = operation.limit.clone().apply(std::pin::pin!(Box::pin(operation.refuse_replay()))).await;
             checked.map_err(|cause| operation.fail(cause))?;
         }
@@ -82,6 +82,14 @@ impl Operations {
 impl Operation {
     /// An error from this takes the place of whatever the command came to.
     pub async fn await_claim(&mut self) -> Result<()> {
+        if self.has_unsent_write_claim() {
+            let claimed = self.limit.clone().apply(std::pin::pin!(self.settle_write_claim())).await;
+            claimed.map_err(|cause| self.fail(cause))?;
+        }
+        self.await_first_claim().await
+    }
+
+    async fn await_first_claim(&mut self) -> Result<()> {
         let Some(first_claim) = self.first_claim.take() else { return Ok(()) };
         let won = first_claim.won(self.transaction().map(|it| self.worker.note_groups_of(it)).unwrap_or_default());
         let won = self.limit.clone().apply(std::pin::pin!(won.map(Ok))).await.unwrap_or_else(|late| Err(late.into()));

@@ -36,7 +36,7 @@ impl WayOut {
     pub(crate) fn of(request: &Request) -> Self {
         match request {
             Request::Read(_) => Self::Read,
-            Request::Write(Write { scope: WriteScope::Alone { .. }, .. }) => Self::Write,
+            Request::Write(Write { scope: WriteScope::Alone { .. } | WriteScope::Claiming { .. }, .. }) => Self::Write,
             Request::Write(_) => Self::Abort,
             _ => Self::None,
         }

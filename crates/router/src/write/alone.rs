@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use smallvec::smallvec;
-use waybill_catalog::Route;
+use waybill_catalog::{Groups, Route};
 use waybill_protocol::{Change, GroupId, Rule, SessionId, StatementResult, TransactionId, Write, WriteScope, Written};
 
 use super::Writes;
@@ -44,10 +44,11 @@ impl Operation {
                 return Ok(round.into_runs().iter().map(|(group, run)| RunResult::unsent(*group, run)).collect());
             }
         }
-        let this = &*self;
-        let mut requests = round.into_runs().into_iter().zip(needed).map(|(run, needed)| async move {
+        let (this, runs) = (&*self, round.into_runs());
+        this.settle_write_claim_unless_only(id, &Groups::from_iter(runs.iter().map(|(group, _)| *group))).await?;
+        let mut requests = runs.into_iter().zip(needed).map(|(run, needed)| async move {
             let (group, numbers) = (run.0, run.1.iter().map(|statement| statement.number).collect());
-            let scope = WriteScope::Alone { id, floor: this.worker.floor() };
+            let scope = this.scope_alone(id, group);
             let written = match this.ask_write(route, group, this.new_write(route, run, scope, ordered, &needed)).await
             {
                 Ok((_, written)) if written.unposted.is_empty() => Ok(written),

@@ -9,6 +9,7 @@ mod batches;
 mod bounds;
 mod catalog;
 mod changes;
+mod claiming_writes;
 mod claims;
 mod client;
 mod cluster;

@@ -60,6 +60,8 @@ pub(crate) struct Progress {
     pub(crate) arrival_time: Option<Timestamp>,
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
+    /// The claim that the write carried has been staged. Its claim replicas may move from then on, and take it with them.
+    pub(crate) is_claimed: bool,
     pub(crate) last_statement_logged: bool,
     /// The last statement inserted into a capped collection, which may still be past its cap.
     pub(crate) must_trim: bool,

@@ -26,7 +26,8 @@ impl PlainWaits {
 
     /// Does nothing for any other kind of request, or for one that has been reported already.
     pub(super) fn report(&mut self, log: &mut Log, task: &Task) {
-        if let Request::Write(Write { scope: WriteScope::Alone { id, .. }, .. }) = task.request
+        if let Request::Write(Write { scope: WriteScope::Alone { id, .. } | WriteScope::Claiming { id, .. }, .. }) =
+            task.request
             && !task.is_wait_reported.replace(true)
         {
             let stall = if self.0.get(&id).is_some() { Stall::Stranded } else { Stall::Waiting };

@@ -90,7 +90,11 @@ fn serve(
             (Reply::Page(page), safety)
         }
         Request::Write(write) => match write.scope {
-            WriteScope::Alone { id, floor } => {
+            WriteScope::Alone { id, floor } | WriteScope::Claiming { id, floor } => {
+                if matches!(write.scope, WriteScope::Claiming { .. }) && !progress.is_claimed {
+                    voting::claim_for_write(env, log, ledger, txns, scheduler, cached, id)?;
+                    progress.is_claimed = true;
+                }
                 let written = write::write_alone(
                     env, log, data, ledger, txns, scheduler, migrations, store, cached, write, id, floor, drafts,
                     progress,

@@ -1,9 +1,12 @@
 //! Serving claims, votes and decisions, and the grounds on which this group refuses a prepare.
 
-use waybill_protocol::{AbortReason, CommitRequest, Prepare, Reply, Rule, SessionId, Vote, request};
+use waybill_protocol::{
+    AbortReason, Claim, ClaimResult, CommitRequest, Failure, Prepare, Reply, Rule, SessionId, TransactionId, Vote,
+    request,
+};
 use waybill_storage::{Store, StoreError};
 
-use crate::base::halt::Result;
+use crate::base::halt::{Halt, Result};
 use crate::base::wait::{LockKey, Progress};
 use crate::data::Data;
 use crate::env::Env;
@@ -47,12 +50,7 @@ pub(super) fn serve_commit(
             let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
             (Reply::Vote(vote), if unreplicated { Safety::Now } else { Safety::Logged })
         }
-        CommitRequest::Claim(claim)
-            if !claim.insists && (env.disk_full() || !env.admission().admits_claim(scheduler.pressure(log)))
-                || !txns.has_room_to_rule(env, log) =>
-        {
-            (Reply::Done, Safety::Now)
-        }
+        CommitRequest::Claim(claim) if declines(env, log, txns, scheduler, claim) => (Reply::Done, Safety::Now),
         CommitRequest::Claim(claim) => {
             let claim_results = ledger.rule_on_claim(cached, log, claim)?;
             // A write's claim holds no lock, so it leaves the ration of hurried entries to those that do.
@@ -112,6 +110,27 @@ pub(super) fn serve_commit(
             (Reply::Done, Safety::Now)
         }
     })
+}
+
+/// For a write that carries its own claim. With fewer than all five here, the others would never hear of its number.
+pub(super) fn claim_for_write(
+    env: &Env,
+    log: &mut Log,
+    ledger: &mut Ledger,
+    txns: &Transactions,
+    scheduler: &Scheduler,
+    cached: &dyn Store,
+    id: TransactionId,
+) -> Result<()> {
+    let claim = Claim::for_write(id);
+    let is_granted = !declines(env, log, txns, scheduler, &claim)
+        && ledger.rule_on_claim(cached, log, &claim)?.iter().all(|&result| result == Some(ClaimResult::Granted));
+    if is_granted { Ok(()) } else { Err(Halt::Fail(Failure::Unclaimed)) }
+}
+
+fn declines(env: &Env, log: &Log, txns: &Transactions, scheduler: &Scheduler, claim: &Claim) -> bool {
+    !claim.insists && (env.disk_full() || !env.admission().admits_claim(scheduler.pressure(log)))
+        || !txns.has_room_to_rule(env, log)
 }
 
 fn vote(

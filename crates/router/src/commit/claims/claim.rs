@@ -12,7 +12,9 @@
 
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId, request};
+use waybill_protocol::{
+    Attempt, Claim, ClaimReplica, ClaimResult, GroupId, Rule, SessionId, TransactionId, VersionGate, request,
+};
 
 use super::Coordinator;
 use super::canvass::Canvass;
@@ -85,6 +87,19 @@ impl Coordinator {
         };
         let message = format!("number {} cannot name a retryable write: {reason}", id.number);
         Err(Cause::new(Code::TransactionTooOld, message))
+    }
+
+    /// The group that has all of the session's claim replicas, if one has and is answering. A write to it may carry its own claim.
+    pub(crate) fn sole_claim_home(&self, session: SessionId) -> Option<GroupId> {
+        let [home, others @ ..] = self.process().claim_placement.get().homes_of(ClaimReplica::bucket_of(session))?;
+        let is_sole = home != GroupId::CATALOG && others.iter().all(|&other| other == home);
+        (is_sole && self.has_found_open(VersionGate::CLAIMING_WRITES) && self.serving_term(home).is_some())
+            .then_some(home)
+    }
+
+    /// In place of `claim_for_write`. Such a write runs only if its claim is granted, so it is witnessed as one whose claim has been.
+    pub(crate) async fn before_claiming_write(&self, id: TransactionId) -> Result<(), Cause> {
+        self.recovery().witness_write(id, true).await
     }
 
     /// Gives the gravest result that comes soon, and whether a majority has ruled.

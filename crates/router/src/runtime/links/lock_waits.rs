@@ -58,8 +58,12 @@ impl Links {
         let is_first = statements.first().is_some_and(|first| first.number == 0);
         let wait = match *scope {
             WriteScope::Transaction { age, .. } => LockWait::Transaction { age },
-            WriteScope::Alone { .. } if is_first && flight.lock_stall == Stall::Waiting => LockWait::Write,
-            WriteScope::Alone { .. } => LockWait::RepeatedWrite,
+            WriteScope::Alone { .. } | WriteScope::Claiming { .. }
+                if is_first && flight.lock_stall == Stall::Waiting =>
+            {
+                LockWait::Write
+            }
+            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => LockWait::RepeatedWrite,
         };
         let is_read = statements.first().is_some_and(|first| matches!(first.change, Change::Lock { .. }));
         let group = flight.group;
