@@ -52,6 +52,8 @@ impl VersionGate {
     pub const CLAIM_CONDITIONS: Self = Self(32);
     /// A retryable write may carry its own claim, to a group that has all of its session's claim replicas.
     pub const CLAIMING_WRITES: Self = Self(32);
+    /// A group that has all five of a session's claim replicas may keep one row for them.
+    pub const JOINT_CLAIM_ROWS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

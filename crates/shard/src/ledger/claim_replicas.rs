@@ -6,19 +6,24 @@
 //! nothing.
 //!
 //! Rows are never deleted: when a claim replica comes back, its newer rows replace all that it left behind.
+//!
+//! While a group has all five of a bucket, it stores a session's new number in one *joint row*. That stands for any of the five own
+//! rows that has a lower number. It is never stored without them, so whatever lists the own rows finds every session.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use waybill_protocol::{
     CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Records, Reservations,
-    Rule, SessionId,
+    Rule, SessionId, VersionGate,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::base::cache::Cache;
 use crate::base::halt::{Result, damaged, decode_row};
 use crate::base::keys::{self};
+use crate::data::version;
 use crate::env::Env;
 use crate::ledger::namesakes::count_namesake;
 use crate::log::Log;
@@ -29,6 +34,8 @@ pub(crate) struct ClaimReplicas {
     moved: BTreeMap<ClaimReplica, OrphanRanges>,
     /// Every claim replica begins in the catalog's group.
     is_first_home: bool,
+    /// The group's version has been found to allow joint rows.
+    may_share_rows: bool,
     /// A claim's reply waits for all that is staged, so these need not say which entry wrote them.
     /// They are in the order of the session's bucket. One that is absent must be read.
     recent_rows: Cache<SessionId, [Option<ClaimRow>; CLAIM_REPLICAS_PER_BUCKET]>,
@@ -47,6 +54,7 @@ impl ClaimReplicas {
         Ok(Self {
             moved: moved.unwrap_or_default(),
             is_first_home: env.group() == GroupId::CATALOG,
+            may_share_rows: false,
             recent_rows: Cache::new((env.config().cache_bytes / 32).max(env.config().session_bytes_min / 3)),
         })
     }
@@ -58,24 +66,37 @@ impl ClaimReplicas {
         log: &mut Log,
         claim: &Claim,
     ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
-        let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
+        let (mut claim_results, mut changes) =
+            ([None; CLAIM_REPLICAS_PER_BUCKET], SmallVec::<[_; CLAIM_REPLICAS_PER_BUCKET]>::new());
+        let mut raised = 0;
         let mut recent = self.recent_rows.peek(&claim.id.session).copied().unwrap_or_default();
         for (place, claim_replica) in ClaimReplica::bucket_of(claim.id.session).into_iter().enumerate() {
             if self.orphan_ranges(claim_replica).is_open {
                 let before = match recent[place] {
                     Some(row) => Some(row),
-                    None => log.view(store).record(&keys::claim(claim_replica, claim.id.session))?,
+                    None => row_of(log.view(store), claim_replica, claim.id.session)?,
                 };
                 let (verdict, after) = claim.rule(before);
                 claim_results[place] = Some(verdict);
                 changes.extend((before != Some(after)).then_some((place, claim_replica, after)));
+                raised += usize::from(before.is_some_and(|before| before.number() < after.number()));
             }
+        }
+        let are_alike = raised == CLAIM_REPLICAS_PER_BUCKET && changes.windows(2).all(|pair| pair[0].2 == pair[1].2);
+        if are_alike && !self.may_share_rows {
+            self.may_share_rows = VersionGate::JOINT_CLAIM_ROWS.is_open_at(version::of_group(log.view(store))?);
+        }
+        let is_joint = self.may_share_rows && are_alike;
+        if is_joint {
+            log.put_record(keys::joint_claim(claim.id.session), &changes[0].2);
         }
         if !changes.is_empty() {
             log.count_operation();
         }
         for &(place, claim_replica, row) in &changes {
-            log.put_record(keys::claim(claim_replica, claim.id.session), &row);
+            if !is_joint {
+                log.put_record(keys::claim(claim_replica, claim.id.session), &row);
+            }
             recent[place] = Some(row);
         }
         if !changes.is_empty() {
@@ -121,9 +142,20 @@ impl ClaimReplicas {
     }
 }
 
+fn row_of(view: View<'_>, claim_replica: ClaimReplica, session: SessionId) -> Result<Option<ClaimRow>, StoreError> {
+    view.record(&keys::claim(claim_replica, session))?.map(|own| or_joint_row(view, session, own)).transpose()
+}
+
+fn or_joint_row(view: View<'_>, session: SessionId, own: ClaimRow) -> Result<ClaimRow, StoreError> {
+    Ok(view
+        .record::<ClaimRow>(&keys::joint_claim(session))?
+        .filter(|joint| joint.number() > own.number())
+        .unwrap_or(own))
+}
+
 /// Claim replicas that have moved away count too.
 pub(crate) fn claims_of(view: View<'_>, session: SessionId) -> Result<Vec<ClaimRow>, StoreError> {
-    let row_in = |claim_replica| view.record(&keys::claim(claim_replica, session)).transpose();
+    let row_in = |claim_replica| row_of(view, claim_replica, session).transpose();
     ClaimReplica::bucket_of(session).into_iter().filter_map(row_in).collect()
 }
 
@@ -175,7 +207,8 @@ pub(crate) fn list_claims(
             if rows.len() == rows_max {
                 return Ok(Records::Claims { rows, resume: Some((claim_replica, session)) });
             }
-            rows.push((claim_replica, session, decode_row(scan.value())?, Reservations::default()));
+            let row = or_joint_row(view, session, decode_row(scan.value())?)?;
+            rows.push((claim_replica, session, row, Reservations::default()));
         }
     }
     Ok(Records::Claims { rows, resume: None })
