@@ -70,8 +70,10 @@ pub(crate) fn gates_in_use(crates: &Path, version: u32) -> Result<BTreeSet<Strin
     }
     let ending = format!(":Self=Self({version});");
     let declared = code.match_indices(&ending).filter_map(|(at, _)| Some(code[..at].rsplit_once("const")?.1));
-    let ways_to_ask =
-        |name: &str| [format!("VersionGate::{name}.is_open_at("), format!(".is_open(VersionGate::{name})")];
+    let ways_to_ask = |name: &str| {
+        let gate = format!("VersionGate::{name}");
+        [format!("{gate}.is_open_at("), format!(".is_open({gate})"), format!(".has_found_open({gate})")]
+    };
     Ok(declared.filter(|name| ways_to_ask(name).iter().any(|way| code.contains(way))).map(Into::into).collect())
 }
 
