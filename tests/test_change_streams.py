@@ -221,9 +221,11 @@ def test_many_lookups_give_each_update_its_own_document_whatever_their_sizes(db,
     for collection in collections * 2:
         collection.update_many({}, {"$inc": {"n": 1}})
     db.a.delete_many({"site": 3})
+    db.a.insert_one({**keys[3], "_id": 3.0, "in": "a"})
     with db.watch(full_document="updateLookup", resume_after=opening) as stream:
         events = take(stream, 4 * len(keys))
     present = {(it["in"], str(it["_id"])): it for collection in collections for it in collection.find()}
+    present["a", "3"] = present["a", "3.0"]
     assert all(it["fullDocument"] == present.get((it["ns"]["coll"], str(it["documentKey"]["_id"]))) for it in events)
 
 

@@ -54,7 +54,7 @@ pub use lost::LostRanges;
 pub use moves::{Move, Moves, Turn};
 pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_of, next_spelling, recovered_name};
 pub use options::Modification;
-pub use outline::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
+pub use outline::{DefinitionChange, DefinitionKind, document_with_capacity, namespace_to_document, uuid_of};
 pub use rename::{Arrival, Departure, Replaced};
 pub use renewal::Successor;
 pub use route::{Constraints, GlobalRoute, Groups, Route};

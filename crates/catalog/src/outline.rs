@@ -54,12 +54,21 @@ pub fn uuid_of(id: CollectionId) -> Binary {
     Binary::from_uuid(Uuid::from_bytes(u128::from(id.0).to_be_bytes()))
 }
 
+/// An empty document with room to grow, for the parts of events, which are made by the hundred thousand each second.
+pub fn document_with_capacity(bytes: usize) -> RawDocumentBuf {
+    const EMPTY: [u8; 5] = [5, 0, 0, 0, 0];
+    let mut buffer = Vec::with_capacity(bytes);
+    buffer.extend(EMPTY);
+    RawDocumentBuf::from_bytes(buffer).expect("it is the empty document")
+}
+
 /// As an event's `ns` gives it.
 pub fn namespace_to_document(namespace: &str) -> RawDocumentBuf {
-    match namespace.split_once('.') {
-        Some((database, collection)) => rawdoc! { "db": database, "coll": collection },
-        None => rawdoc! { "db": namespace },
+    let mut document = document_with_capacity(namespace.len() + 32);
+    for (name, part) in [cstr!("db"), cstr!("coll")].into_iter().zip(namespace.splitn(2, '.')) {
+        document.append(name, part);
     }
+    document
 }
 
 impl DefinitionKind {

@@ -1,11 +1,12 @@
 //! One change, who may see it, and the document that shows it.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
-use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
-use waybill_document::{Cap, Code, MetaField, is_well_formed, trusted};
+use waybill_catalog::{DefinitionChange, DefinitionKind, document_with_capacity, namespace_to_document, uuid_of};
+use waybill_document::{Cap, Code, MetaField, field, is_well_formed, trusted};
 use waybill_protocol::{
     ChangeKind, ChangeRecord, CollectionId, Document, GroupIncarnation, IMAGES_OPTION, Position, SessionId, Timestamp,
     TransactionId, decode,
@@ -17,6 +18,7 @@ use crate::runtime::to_date;
 
 /// The names of a rendered event's fields, and those of its values that have a fixed size, take less.
 const FRAME_BYTES_MAX: usize = 320;
+const DISAMBIGUATED: &str = "disambiguatedPaths";
 
 pub(crate) struct Event {
     pub(crate) position: Position,
@@ -30,8 +32,8 @@ pub(crate) struct Event {
 }
 
 enum Body {
-    /// An encoded `ChangeRecord`, which has been checked.
-    Document(Document),
+    /// An encoded `ChangeRecord`, which has been checked. For an update, also its collection, and where the row has the document's key.
+    Document(Document, Option<(CollectionId, Range<usize>)>),
     Definition(DefinitionChange),
 }
 
@@ -96,14 +98,17 @@ impl Event {
         let given_session =
             transaction.and_then(|_| decode::<(ChangeRecord, SessionId)>(&row).ok()).map(|(_, given)| given);
         if !record.collection.is_system() {
-            let namespace = record.namespace.to_owned();
+            let (namespace, key_start) =
+                (record.namespace.to_owned(), document_key.as_ptr().addr() - row.as_ptr().addr());
+            let updated = (record.kind == ChangeKind::Update)
+                .then(|| (record.collection, key_start..key_start + document_key.len()));
             push(Self {
                 position,
                 namespace,
                 transaction,
                 given_session,
                 date,
-                body: Body::Document(row),
+                body: Body::Document(row, updated),
                 plain: OnceLock::new(),
             });
             return Ok(());
@@ -134,7 +139,7 @@ impl Event {
 
     pub(crate) fn bytes(&self) -> usize {
         let body = match &self.body {
-            Body::Document(row) => row.len(),
+            Body::Document(row, _) => row.len(),
             Body::Definition(change) => change.bytes(),
         };
         size_of::<Self>() + self.position.order.len() + self.namespace.len() + body
@@ -143,7 +148,7 @@ impl Event {
     /// What `plain` may add to `bytes`. A token has the position in hexadecimal.
     pub(crate) fn plain_bytes_max(&self) -> usize {
         match &self.body {
-            Body::Document(row) => FRAME_BYTES_MAX + 2 * self.position.order.len() + row.len(),
+            Body::Document(row, _) => FRAME_BYTES_MAX + 2 * self.position.order.len() + row.len(),
             Body::Definition(_) => 0,
         }
     }
@@ -169,9 +174,8 @@ impl Event {
 
     /// The collection and the key of the document, if this is an update.
     pub(crate) fn updated(&self) -> Option<(CollectionId, &[u8])> {
-        let Body::Document(row) = &self.body else { return None };
-        let record: ChangeRecord = decode(row).ok()?;
-        (record.kind == ChangeKind::Update).then_some((record.collection, record.document_key))
+        let Body::Document(row, Some((collection, key))) = &self.body else { return None };
+        Some((*collection, &row[key.clone()]))
     }
 
     /// A change to a document as a stream with no options shows it. It is made once, for the filters of all such streams.
@@ -182,7 +186,10 @@ impl Event {
             debug_assert!(plain.len() <= self.plain_bytes_max());
             Some(plain.into())
         };
-        matches!(self.body, Body::Document(_)).then(|| self.plain.get_or_init(render).as_deref()).flatten().map(trusted)
+        matches!(self.body, Body::Document(..))
+            .then(|| self.plain.get_or_init(render).as_deref())
+            .flatten()
+            .map(trusted)
     }
 
     /// Whether its `lsid` may differ from that of `plain`. A backup knows sessions as they are stored.
@@ -198,7 +205,7 @@ impl Event {
         presentation: Presentation,
         looked_up: Option<&[u8]>,
     ) -> Result<Option<RawDocumentBuf>, Cause> {
-        let mut event = with_capacity(self.plain_bytes_max() + looked_up.map_or(0, <[u8]>::len));
+        let mut event = document_with_capacity(self.plain_bytes_max() + looked_up.map_or(0, <[u8]>::len));
         event.append(cstr!("_id"), token.to_document());
         self.render_into(event, presentation, looked_up)
     }
@@ -206,7 +213,7 @@ impl Event {
     /// As a stream with `forBackup` and `showExpandedEvents` shows it, but with no token. Events of one `clusterTime` sort by `order`,
     /// whichever feeds they are in. No feed knows which is a transaction's last, so each of its events has `inTransaction`.
     pub(crate) fn render_for_feed(&self) -> Result<RawDocumentBuf, Cause> {
-        let mut event = with_capacity(self.plain_bytes_max());
+        let mut event = document_with_capacity(self.plain_bytes_max());
         event.append(cstr!("order"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: &self.position.order });
         if self.transaction.is_some() {
             event.append(cstr!("inTransaction"), true);
@@ -241,7 +248,7 @@ impl Event {
                 Ok(Some(with_transaction(event, transaction)))
             }
             Body::Definition(_) => Ok(None),
-            Body::Document(row) => {
+            Body::Document(row, _) => {
                 let mut record: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
                 if !presentation.is_for_backup {
                     record.transaction = transaction;
@@ -256,13 +263,6 @@ impl Event {
             }
         }
     }
-}
-
-fn with_capacity(bytes: usize) -> RawDocumentBuf {
-    const EMPTY: [u8; 5] = [5, 0, 0, 0, 0];
-    let mut buffer = Vec::with_capacity(bytes);
-    buffer.extend(EMPTY);
-    RawDocumentBuf::from_bytes(buffer).expect("it is the empty document")
 }
 
 fn ends_a_name(change: &DefinitionChange) -> bool {
@@ -302,9 +302,15 @@ fn show_document(
     event.append(cstr!("documentKey"), trusted(record.document_key));
     if let Some(description) = record.description {
         let disambiguates = presentation.is_expanded && !presentation.is_for_backup;
-        let is_shown = |name: &str| disambiguates || name != "disambiguatedPaths";
-        let fields = trusted(description).iter().flatten().filter(|(name, _)| is_shown(name.as_str()));
-        event.append(cstr!("updateDescription"), fields.collect::<RawDocumentBuf>());
+        match trusted(description) {
+            whole if disambiguates || field(whole, DISAMBIGUATED).is_none() => {
+                event.append(cstr!("updateDescription"), whole)
+            }
+            whole => {
+                let fields = whole.iter().flatten().filter(|(name, _)| name.as_str() != DISAMBIGUATED);
+                event.append(cstr!("updateDescription"), fields.collect::<RawDocumentBuf>());
+            }
+        }
     }
     let after = match (record.kind, presentation.full_document) {
         (ChangeKind::Delete, _) => (FullDocument::Off, None),
@@ -335,7 +341,9 @@ fn with_transaction(mut event: RawDocumentBuf, transaction: Option<TransactionId
     if let Some(TransactionId { session, number }) = transaction {
         let id = RawBinaryRef { subtype: BinarySubtype::Uuid, bytes: &session.0 };
         event.append(cstr!("txnNumber"), number.cast_signed());
-        event.append(cstr!("lsid"), RawDocumentBuf::from_iter([(cstr!("id"), RawBsonRef::Binary(id))]));
+        let mut lsid = document_with_capacity(32);
+        lsid.append(cstr!("id"), id);
+        event.append(cstr!("lsid"), lsid);
     }
     event
 }

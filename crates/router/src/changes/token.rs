@@ -3,7 +3,9 @@
 //!
 //! A token needs no signature. It only says where to begin, and its time raises no clock.
 
-use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use bson::{RawDocument, RawDocumentBuf, cstr};
+use data_encoding::{HEXUPPER, HEXUPPER_PERMISSIVE};
+use waybill_catalog::document_with_capacity;
 use waybill_document::Code;
 use waybill_protocol::{GroupIncarnation, Position, Timestamp};
 
@@ -54,14 +56,19 @@ impl ResumeToken {
 
     pub fn to_document(&self) -> RawDocumentBuf {
         let (time, cluster) = (self.position.time.0.to_be_bytes(), self.cluster.0.to_be_bytes());
-        let mut bytes = [&[TIME_TAG], &time[..], &[VERSION], &cluster, &self.position.order, &[self.part.0]].concat();
-        bytes.extend(self.digest.into_iter().flat_map(|digest| digest.to_be_bytes().into_iter().chain([DIGEST_TAG])));
-        rawdoc! { "_data": hex::encode_upper(bytes) }
+        let (time_tag, version, part) = ([TIME_TAG], [VERSION], [self.part.0]);
+        let digest = self.digest.map(|digest| [&digest.to_be_bytes()[..], &[DIGEST_TAG]].concat()).unwrap_or_default();
+        let parts = [&time_tag[..], &time, &version, &cluster, &self.position.order, &part, &digest];
+        let mut digits = String::with_capacity(parts.iter().map(|part| 2 * part.len()).sum());
+        parts.into_iter().for_each(|part| HEXUPPER.encode_append(part, &mut digits));
+        let mut document = document_with_capacity(digits.len() + 32);
+        document.append(cstr!("_data"), digits.as_str());
+        document
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self, Cause> {
         let parse = || {
-            let bytes = hex::decode(document.get_str("_data").ok()?).ok()?;
+            let bytes = HEXUPPER_PERMISSIVE.decode(document.get_str("_data").ok()?.as_bytes()).ok()?;
             let (time, rest) = bytes.strip_prefix(&[TIME_TAG])?.split_first_chunk()?;
             let (cluster, rest) = rest.strip_prefix(&[VERSION])?.split_first_chunk()?;
             let (rest, digest) = match rest.strip_suffix(&[DIGEST_TAG]) {

@@ -224,7 +224,8 @@ impl ChangeStream {
                     && event.updated().is_some()
                     && matches!(render(), Ok(Some(bare)) if self.output.drops_with_any_images(&bare))
             };
-            if self.looked_up.bytes_of(&next.position).is_none() && next.updated().is_some() {
+            let mut found_bytes = next.updated().map_or(Some(0), |_| self.looked_up.bytes_of(&next.position));
+            if found_bytes.is_none() {
                 if is_dropped(next) {
                     self.source.events.pop_front();
                     return Ok(true);
@@ -233,8 +234,9 @@ impl ChangeStream {
                     Err(cause) if is_transient(cause.code) => return Ok(false),
                     fetched => fetched?,
                 }
+                found_bytes = self.looked_up.bytes_of(&next.position);
             }
-            let found_bytes = self.looked_up.bytes_of(&next.position).unwrap_or(0);
+            let found_bytes = found_bytes.expect("it has been looked up");
             (bytes, self.turn_bytes) = (bytes + found_bytes, self.turn_bytes + found_bytes);
         }
         match self.make_room(operation, batch_bytes, bytes).await {

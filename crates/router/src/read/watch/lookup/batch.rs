@@ -10,7 +10,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocument, rawdoc};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use waybill_catalog::Route;
-use waybill_document::{field, key, trusted};
+use waybill_document::{KeyPattern, key, trusted};
 use waybill_protocol::{CollectionId, GroupId, Query, Yield, document_key};
 
 use super::single::filter_for;
@@ -29,8 +29,8 @@ pub(super) struct Batch<'a> {
     route: Arc<Route>,
     group: GroupId,
     ids: RawArrayBuf,
-    /// By their encoded keys, so that a busy document is read once.
-    updates: BTreeMap<Vec<u8>, SmallVec<[Update<'a>; 1]>>,
+    /// By their keys' bytes, so that a busy document is read once.
+    updates: BTreeMap<&'a [u8], SmallVec<[Update<'a>; 1]>>,
 }
 
 impl<'a> From<&[Update<'a>]> for Batches<'a> {
@@ -48,8 +48,7 @@ impl<'a> Batches<'a> {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(unknown) => unknown.insert(Box::pin(route_of(operation, update)).await?),
             };
-            let placed = route.as_ref().and_then(|it| Some((it, owner_of(it, update.key)?, encoded(update.key)?)));
-            let Some(((route, group, key), id)) = placed.zip(field(update.key, "_id")) else {
+            let Some((route, (group, id))) = route.as_ref().and_then(|it| Some((it, place_of(it, update.key)?))) else {
                 batches.alone.push(update);
                 continue;
             };
@@ -59,7 +58,7 @@ impl<'a> Batches<'a> {
                 batches.together.len() - 1
             });
             let batch = &mut batches.together[place];
-            let same = batch.updates.entry(key).or_default();
+            let same = batch.updates.entry(update.key.as_bytes()).or_default();
             if same.is_empty() {
                 batch.ids.push(id);
             }
@@ -78,14 +77,25 @@ impl<'a> Batch<'a> {
         let read = async {
             let mut scan = Scan::open_in_owner(&mut operation, self.route.clone(), plan, self.group).await?;
             let shard_key = self.route.entry().layout.shard_key.as_deref();
-            while bytes <= bytes_max {
-                let Some((_, document)) = scan.next(&operation).await? else {
-                    settled.extend(self.updates.into_values().flatten().map(|update| (update, None)));
-                    break;
-                };
-                let same = encoded(&document_key(shard_key, &document)).and_then(|key| self.updates.remove(&key));
-                bytes += document.len();
+            let mut documents = Vec::new();
+            while let Some((_, document)) = scan.next(&operation).await? {
+                let same = self.updates.remove(document_key(shard_key, &document).as_bytes());
                 settled.extend(same.into_iter().flatten().map(|update| (update, Some(document.clone()))));
+                bytes += document.len();
+                documents.push(document);
+                if bytes > bytes_max {
+                    return Ok(());
+                }
+            }
+            if !self.updates.is_empty() {
+                // Most of these have been deleted. But a key may be written otherwise now, as 1.0 is for 1.
+                let by_key =
+                    BTreeMap::from_iter(documents.iter().map(|it| (encoded(&document_key(shard_key, it)), it)));
+                for (key, same) in self.updates {
+                    let Some(key) = encoded(trusted(key)) else { continue };
+                    let document = by_key.get(&Some(key)).copied();
+                    settled.extend(same.into_iter().map(|update| (update, document.cloned())));
+                }
             }
             Ok(())
         };
@@ -104,28 +114,28 @@ async fn route_of(operation: &Operation, update: Update<'_>) -> Result<Option<Ar
     }
 }
 
-/// Nothing if the key is from before the collection had its present shard key.
-fn owner_of(route: &Route, key: &RawDocument) -> Option<GroupId> {
-    let pattern = route.entry().layout.shard_key.as_deref().map(trusted);
-    let paths = || pattern.into_iter().flat_map(|it| it.iter().flatten()).map(|(path, _)| path.as_str());
-    let expected = paths().chain(paths().all(|path| path != "_id").then_some("_id"));
-    if !key.iter().flatten().map(|(path, _)| path.as_str()).eq(expected) {
-        None
-    } else if paths().any(|path| path.contains('.')) {
-        route.pinned_owner(&filter_for(key)).ok()?
-    } else {
-        route.owner(key).ok()
-    }
-}
-
-/// Equal for the keys that a query takes to be equal. Nothing if a list could not hold some value as itself.
-fn encoded(key: &RawDocument) -> Option<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(32);
-    for (_, value) in key.iter().flatten() {
-        if matches!(value, RawBsonRef::Undefined | RawBsonRef::RegularExpression(_)) {
+/// The document's group, and its `_id`. Nothing if the key is from before the collection had its present shard key, or if a list
+/// could not hold some value as itself.
+fn place_of<'a>(route: &Route, key: &'a RawDocument) -> Option<(GroupId, RawBsonRef<'a>)> {
+    let (mut paths, mut id, mut is_dotted) = (route.shard_key().into_iter().flat_map(KeyPattern::paths), None, false);
+    for (name, value) in key.iter().flatten() {
+        let name = name.as_str();
+        if name != paths.next().unwrap_or("_id")
+            || matches!(value, RawBsonRef::Undefined | RawBsonRef::RegularExpression(_))
+        {
             return None;
         }
-        key::encode(value, &mut bytes).ok()?;
+        (id, is_dotted) = (id.or((name == "_id").then_some(value)), is_dotted || name.contains('.'));
     }
-    Some(bytes)
+    if paths.next().is_some() {
+        return None;
+    }
+    let owner = if is_dotted { route.pinned_owner(&filter_for(key)).ok()? } else { route.owner(key).ok() };
+    owner.zip(id)
+}
+
+/// Equal for the keys that a query takes to be equal.
+fn encoded(key: &RawDocument) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    key.iter().flatten().try_for_each(|(_, value)| key::encode(value, &mut bytes)).ok().map(|()| bytes)
 }
