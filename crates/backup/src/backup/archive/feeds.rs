@@ -1,7 +1,9 @@
-//! Storing some groups' changes between two times, on several threads. Each thread takes one feed after another, and fills chunks
-//! that those share, so that a quiet segment has few objects however many groups there are.
+//! Storing some groups' changes between two times, on several threads. Each thread fills chunks that its feeds share, so that a quiet
+//! segment has few objects however many groups there are.
+//!
+//! The feed that is furthest behind is read next. One that waited for the others to end might lose its oldest changes meanwhile.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bson::Timestamp;
@@ -38,15 +40,18 @@ impl FeedCopier {
     }
 
     pub(super) fn copy(&self, archive: &Archive, span: &Span, feeds: &[String]) -> Result<Copied> {
-        let next = AtomicUsize::new(0);
-        let copy_some = |(): &mut (), &(place, kept): &(usize, &Mutex<Option<Courier>>), failure: &Failure| {
-            let client = kept.lock().take().unwrap_or_else(|| Courier::start(self.deployment.clone(), place));
+        let begin =
+            |(place, name): (usize, &String)| ((span.after, place), Feed::after(name, &span.history, span.after));
+        let unfinished = Mutex::new(BTreeMap::from_iter(feeds.iter().enumerate().map(begin)));
+        let furthest_behind = || unfinished.lock().pop_first();
+        let copy_some = |(): &mut (), &(thread, kept): &(usize, &Mutex<Option<Courier>>), failure: &Failure| {
+            let client = kept.lock().take().unwrap_or_else(|| Courier::start(self.deployment.clone(), thread));
             let copied = Copied::store(archive, span.number, |add| {
-                while let Some(name) = feeds.get(next.fetch_add(1, Relaxed)) {
-                    let mut feed = Feed::after(name, &span.history, span.after);
-                    while feed.complete_through() < span.through {
-                        failure.check()?;
-                        feed.read(&client, span.through, &mut *add)?;
+                while let Some(((_, place), mut feed)) = furthest_behind() {
+                    failure.check()?;
+                    feed.read(&client, span.through, &mut *add)?;
+                    if feed.complete_through() < span.through {
+                        unfinished.lock().insert((feed.complete_through(), place), feed);
                     }
                 }
                 Ok(())
