@@ -559,6 +559,8 @@ def test_an_archive_in_s3_is_fenced_and_pruned(source, target, tmp_path):
         with following(old.uri, archive) as deposed:
             server.send_signal(signal.SIGSTOP)
             client.shop.things.update_many({}, {"$set": {"during": "an outage"}})
+            # Its chunk goes in parts.
+            client.shop.things.insert_one({"_id": -1, "bytes": os.urandom(12 << 20)})
             server.send_signal(signal.SIGCONT)
             first, state = archived(client, archive), everything(client)
             deposed.send_signal(signal.SIGSTOP)

@@ -1,4 +1,4 @@
-//! A series of documents, cut into objects that are small enough to hold in memory and to upload in one request.
+//! A series of documents, cut into objects that are small enough to hold in memory.
 
 use std::ops::RangeInclusive;
 
@@ -56,8 +56,7 @@ impl Reused {
 impl Chunk {
     /// `number` is that of the segment or the base that will list it.
     pub(super) fn store(archive: &Archive, number: u64, buckets: RangeInclusive<usize>, bytes: &[u8]) -> Result<Self> {
-        let name = Archive::new_chunk_name(number);
-        ensure!(archive.create(&name, bytes)?, "{name} exists already");
+        let name = archive.create_chunk(number, bytes)?;
         Ok(Self { name, bytes: bytes.len() as u64, sha256: sha256(bytes), buckets })
     }
 

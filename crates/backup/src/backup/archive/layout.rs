@@ -218,19 +218,30 @@ impl Archive {
         format!("archive-{}", self.header.id)
     }
 
-    pub(super) fn new_chunk_name(number: u64) -> String {
+    fn new_chunk_name(number: u64) -> String {
         format!("{}-{}", name_in(DATA, number), Uuid::new())
     }
 
     /// False if something else has the name.
     pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
+        self.store.create(name, &self.pack(name, bytes)?)
+    }
+
+    /// Gives its name.
+    pub(super) fn create_chunk(&self, number: u64, bytes: &[u8]) -> Result<String> {
+        let name = Self::new_chunk_name(number);
+        ensure!(self.store.create_unique(&name, &self.pack(&name, bytes)?)?, "{name} exists already");
+        Ok(name)
+    }
+
+    fn pack(&self, name: &str, bytes: &[u8]) -> Result<Vec<u8>> {
         let mut compressor = zstd::bulk::Compressor::new(1)?;
         compressor.include_checksum(true)?;
         let mut bytes = compressor.compress(bytes)?;
         if let Some(cipher) = &self.cipher {
             bytes = cipher.encrypt(&self.full_name(name), bytes)?;
         }
-        self.store.create(name, &bytes)
+        Ok(bytes)
     }
 
     pub(super) fn read(&self, name: &str) -> Result<Vec<u8>> {

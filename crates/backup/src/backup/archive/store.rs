@@ -17,7 +17,8 @@ use crate::directories::{create_directory, sync_path_to};
 use crate::local_path::check_local;
 
 const UPLOAD_TRIES_MAX: usize = 10;
-const DELETIONS_AT_ONCE: usize = 16;
+/// The least that S3 allows. Each request has 30 s, so this sets the slowest link that will do.
+const PART_BYTES: usize = 5 << 20;
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Archiving goes on this soon after the store is back.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
@@ -74,12 +75,43 @@ impl Store {
     /// The library does not repeat a conditional upload that was cut off or timed out, since that may have arrived. Here a repeat is
     /// safe: it has the same bytes, so whichever copy arrives first is stored, and the others find it.
     pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
-        let (payload, mut pause, mut tries) = (PutPayload::from(bytes.to_vec()), FIRST_RETRY_PAUSE, 0);
+        let payload = PutPayload::from(bytes.to_vec());
+        let upload =
+            async || self.objects.put_opts(&name.into(), payload.clone(), PutMode::Create.into()).await.map(drop);
+        self.keep_trying(name, bytes, upload)
+    }
+
+    /// As `create`, for a name that nobody else will use. So a large object can go in parts, for which the library has no condition.
+    pub(super) fn create_unique(&self, name: &str, bytes: &[u8]) -> Result<bool> {
+        if !self.is_remote || bytes.len() <= 2 * PART_BYTES {
+            return self.create(name, bytes);
+        }
+        self.keep_trying(name, bytes, async || {
+            let mut upload = self.objects.put_multipart(&name.into()).await?;
+            let send = async {
+                for part in bytes.chunks(PART_BYTES) {
+                    upload.put_part(part.to_vec().into()).await?;
+                }
+                upload.complete().await.map(drop)
+            };
+            let outcome = send.await;
+            if outcome.is_err() {
+                _ = upload.abort().await;
+            }
+            // The library repeats a completion whose answer was lost, and the store then knows no such upload.
+            outcome.map_err(|error| match error {
+                Error::NotFound { source, .. } => Error::Generic { store: "S3", source },
+                other => other,
+            })
+        })
+    }
+
+    fn keep_trying(&self, name: &str, bytes: &[u8], upload: impl AsyncFn() -> Result<(), Error>) -> Result<bool> {
+        let (mut pause, mut tries) = (FIRST_RETRY_PAUSE, 0);
         loop {
             tries += 1;
-            let upload = async { self.objects.put_opts(&name.into(), payload.clone(), PutMode::Create.into()).await };
-            let error = match self.runtime.block_on(upload) {
-                Ok(_) => return Ok(true),
+            let error = match self.runtime.block_on(upload()) {
+                Ok(()) => return Ok(true),
                 // S3's "try again" is reported in the same way.
                 Err(Error::AlreadyExists { .. }) => match self.get(name)? {
                     Some(stored) => return Ok(stored == bytes),
@@ -109,11 +141,18 @@ impl Store {
     }
 
     pub(super) fn delete(&self, names: &[String]) -> Result<()> {
-        let delete = async |name: &String| match self.objects.delete(&name.as_str().into()).await {
-            Err(Error::NotFound { .. }) => Ok(()),
-            outcome => outcome.with_context(|| format!("cannot delete {name}")),
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(name.as_str().into())));
+        let delete_all = async {
+            let mut outcomes = self.objects.delete_stream(stream::iter(paths).boxed());
+            while let Some(outcome) = outcomes.next().await {
+                match outcome {
+                    Ok(_) | Err(Error::NotFound { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
         };
-        self.runtime.block_on(stream::iter(names).map(delete).buffer_unordered(DELETIONS_AT_ONCE).try_collect())
+        self.runtime.block_on(delete_all).context("cannot delete an object")
     }
 }
 
