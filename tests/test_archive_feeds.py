@@ -6,7 +6,7 @@ import threading
 
 import pytest
 from harness import eventually, fails, shard, status
-from test_archive import archived, clear, clusters, everything, following, now, restore, source, stretches, target  # noqa: F401
+from test_archive import archived, clear, clusters, everything, following, restore, source, stretches, target  # noqa: F401
 from test_restored_outcomes import bill, new_id, running
 from test_runbooks import laid_out, move
 from tools import relay, started, wait_for
@@ -17,9 +17,14 @@ pytestmark = pytest.mark.waybill_only
 SHARD_NOT_FOUND, INVALID_RESUME_TOKEN, HISTORY_LOST = 70, 260, 286
 
 
+def present(client):
+    """Unlike `now`, it holds no snapshot, which a group's removal would wait for."""
+    return client.admin.command("ping")["operationTime"]
+
+
 def read_feed(client, group, token):
     """Its events up to the present, and the token after them."""
-    through, events = client.admin.command("holdSnapshot")["atClusterTime"], []
+    through, events = present(client), []
     while token["_data"][2:18] <= f"{through.time:08X}{through.inc:08X}":
         reply = client.admin.command("readChangeFeed", group, startAfter=token, through=through)
         events, token = events + reply["events"], reply["resumeToken"]
@@ -28,9 +33,9 @@ def read_feed(client, group, token):
 
 def test_a_document_keeps_its_order_as_it_passes_between_groups_that_come_and_go(target, tmp_path):
     new, restored = target
-    with running(groups=3) as (cluster, client):
+    with running(groups=2) as (cluster, _), cluster.router(0) as client:
         client.admin.command("balancerStop")
-        crates, states = laid_out(client, "crates", "site", ["g0", "g1", "g2"]), []
+        crates, states = laid_out(client, "crates", "site", ["g0", "g1", "g0"]), []
 
         def write():
             crates.update_many({}, {"$push": {"seen": len(states)}})
@@ -39,14 +44,18 @@ def test_a_document_keeps_its_order_as_it_passes_between_groups_that_come_and_go
                 site = crates.find_one({"_id": "rover"})["site"]
                 change = {"_id": "rover", "site": site}, {"$set": {"site": (site + 20) % 30}}
                 session.with_transaction(lambda _: crates.update_one(*change, session=session))
-            states.append((now(client), everything(client)))
+            moment = present(client)
+            states.append(((moment.time, moment.inc), everything(client)))
 
         crates.insert_many([{"_id": "rover", "site": 5}, *({"_id": site, "site": site} for site in range(30))])
-        with following(cluster.uri, tmp_path):
+        with following(f"mongodb://127.0.0.1:{cluster.ports[1]}/", tmp_path):
             pass
+        # That ends the base's hold.
+        cluster.restart("router-1")
         opening = client.admin.command("holdChanges", "test")["resumeToken"]
-        # All of this is in one segment, and one of its groups has gone before that is read.
-        for group in ("g2", "g1", "g0", "g2"):
+        # All of this is in one segment, and one of its groups has come and gone before that is read.
+        cluster.run("add-group")
+        for group in ("g2", "g1", "g2", "g0"):
             move(client, crates, 0, 10, group)
             write()
         billed = bill(cluster, new_id(), "beside a removal")
@@ -55,12 +64,11 @@ def test_a_document_keeps_its_order_as_it_passes_between_groups_that_come_and_go
         eventually(lambda: client.admin.command("removeShard", "g2")["state"] == "completed", "the removal")
         assert before_removal and read_feed(client, "g2", opening)[0] == before_removal
         assert not any("documentKey" in event for event in read_feed(client, "catalog", opening)[0])
-        cluster.run("add-group")
-        move(client, crates, 0, 10, "g3")
+        move(client, crates, 0, 10, "g1")
         write()
         asked = []
         with relay(cluster, lambda name, command, _: name == "readChangeFeed" and asked.append(command[name])) as uri, following(uri, tmp_path):
-            assert set(asked) == {"catalog", "g0", "g1", "g2", "g3"}
+            assert set(asked) == {"catalog", "g0", "g1", "g2"}
             asked.clear()
             write()
             archived(client, tmp_path)
