@@ -7,10 +7,11 @@ import json
 import os
 import subprocess
 
+import bson
 import pytest
 from commotion import state
 from harness import WAYBILL, Cluster, ids, shard
-from test_runbooks import losing
+from test_runbooks import losing, move
 from test_tools_lose_nothing import client, own  # noqa: F401
 from tools import exchange, relay, waybill
 
@@ -331,3 +332,22 @@ def test_an_import_doubles_no_key_that_is_taken_without_a_new_document(own, clie
     with relay(own, take_key) as uri:
         waybill("import", "--uri", uri, "--from", tmp_path / "dump", *flags, succeeds=False)
     assert ids(pallets.find({"bay": 1}, {"_id": 1})) == [0 if taking == "update" else "live"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--stop-on-error"]])
+def test_an_import_keeps_a_duplicate_whose_holder_is_a_twin_in_its_group(own, client, tmp_path, flags):
+    pallets, key = client.shop.pallets, [("warehouse", 1), ("bay", 1)]
+    pallets.create_index(key)
+    client.admin.command("shardCollection", pallets.full_name, key={"warehouse": 1})
+    for warehouse in range(2):
+        move(client, pallets, warehouse, warehouse + 1, f"g{warehouse}")
+    # Both holders of the key have twins, which are loaded first.
+    pallets.insert_many({"_id": id, "warehouse": warehouse, "bay": 0 if warehouse else id} for warehouse in range(2) for id in range(2))
+    client.shop.command("collMod", "pallets", index={"keyPattern": dict(key), "prepareUnique": True})
+    dumped = pallets.find().sort([("warehouse", 1), ("_id", 1)]).to_list()
+    waybill("export", "--uri", own.uri, "--db", "shop", "--out", tmp_path / "dump")
+    pallets.delete_many({})
+    move(client, pallets, 1, 2, "g0")
+    (tmp_path / "dump/shop/pallets.bson").write_bytes(b"".join(map(bson.encode, dumped)))
+    waybill("import", "--uri", own.uri, "--from", tmp_path / "dump", *flags)
+    assert pallets.find().sort([("warehouse", 1), ("_id", 1)]).to_list() == dumped

@@ -177,7 +177,7 @@ pub(super) fn check_unique<'a>(
         // While a sharer holds the key, no ordinary write can have taken it.
         if !sharers.is_empty() && !index.spec.is_unique() {
             let sharer = other_holder(view, entry, own, context.snapshot, |place| {
-                Ok(sharers.iter().any(|it| it.encoded_id() == place.encoded_id())
+                Ok(sharers.iter().any(|it| it.shares_id_with(place))
                     && owned_at(env, log, data, context, place)?.is_some_and(|it| {
                         !may_be_twin || collection.shard_key_of(&it) == collection.shard_key_of(document)
                     }))
