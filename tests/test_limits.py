@@ -399,7 +399,7 @@ def test_a_node_refuses_more_routers_than_it_has_descriptors_for(plain):
     resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (64, 64))
     catalog = ",".join(f"{one['ip']}:7400" for one in plain.processes() if one.get("group") == "catalog")
     with free_ports() as port:
-        command = [WAYBILL, "router", "--cluster", plain.name, "--catalog", catalog, "--set=router_threads=64"]
+        command = [WAYBILL, "router", "--cluster", plain.name, "--catalog", catalog, "--set=router_threads=256"]
         command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as greedy:
             try:

@@ -89,22 +89,23 @@ def test_clients_keep_their_logins_cursors_and_transactions_as_threads_are_added
 
 
 def test_a_thread_that_cannot_make_its_links_gets_no_clients():
-    with Cluster.running(groups=1, settings={"router_threads": 4}) as cluster, contextlib.ExitStack() as stack:
+    with Cluster.running(groups=1, settings={"router_threads": 8}) as cluster, contextlib.ExitStack() as stack:
         router, nodes = cluster.process("router-0"), [one for one in cluster.processes() if one.get("group")]
         with cluster.router(1) as client:
             client.db.things.insert_one({})
-        port = stack.enter_context(free_ports())
         catalog = ",".join(f"{node['ip']}:7400" for node in nodes if node["group"] == "catalog")
-        command = [WAYBILL, "router", "--cluster", cluster.name, "--catalog", catalog, "--set=router_threads=128"]
-        command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
-        stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
-        eventually(lambda: all(metric(node, "links") > 32 for node in nodes), "a third router has made its links")
+        command = [WAYBILL, "router", "--cluster", cluster.name, "--catalog", catalog, "--set=router_threads=256"]
+        for port in [stack.enter_context(free_ports()) for _ in range(2)]:
+            addresses = ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
+            stack.callback(stack.enter_context(subprocess.Popen(command + addresses, stderr=subprocess.DEVNULL)).kill)
+        eventually(lambda: all(metric(node, "links") > 32 for node in nodes), "two more routers have made their links")
         for node in nodes:
             resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (128, 128))
-        with filled(router["port"], 4, {"find": "things"}):
-            eventually(lambda: metric(router, "threads_started") == 4, "more threads start")
+        # The first four threads share the connections that they have, and the next four are refused theirs.
+        with filled(router["port"], 8, {"find": "things"}):
+            eventually(lambda: metric(router, "threads_started") == 8, "more threads start")
             time.sleep(2)
-        crowd = [stack.enter_context(raw.Connection(router["port"])) for _ in range(400)]
+        crowd = [stack.enter_context(raw.Connection(router["port"])) for _ in range(800)]
         assert all(one.command("db", {"find": "things"})["ok"] for one in crowd[-8:])
 
 

@@ -58,7 +58,7 @@ def show(name: str, part: dict[str, Any]) -> None:
     print(f"  primary, a second: {pairs(part['primary_per_s'], ',.0f')}")
     for process in ("primary", "router"):
         loads = [f"{load['thread']} {load['running']:.0%} (+{load['waiting']:.0%} waiting)" for load in part["threads"][process]]
-        print(f"  {process} threads: {', '.join(loads)}")
+        print(f"  {process} threads: {', '.join(loads)}; {part['wake_ups_per_s'][process]:,.0f} wake-ups a second")
     loads = [f"{use} {load['mean']:.0%} ({load['max']:.0%})" for use, load in part["cores"].items()]
     print(f"  cores' load, and the busiest's: {', '.join(loads)}; {part['cores_stolen']:.2f} cores stolen by the host")
     sys.stdout.flush()

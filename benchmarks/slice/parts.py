@@ -8,6 +8,8 @@ GROUPS = 60
 ROUTERS = 20
 ROUTER_THREADS = 3
 BUSIEST_MOVES_PER_S = 189
+# The default of the setting `link_hold_from_per_s`.
+HOLD_FROM_PER_S = 10_000
 
 
 @dataclass(frozen=True)

@@ -12,10 +12,10 @@ from collections.abc import Iterator
 from typing import IO, Any
 
 from benchmarks.slice import cores, network
-from benchmarks.slice.parts import ROUTER_THREADS, Part
+from benchmarks.slice.parts import GROUPS, HOLD_FROM_PER_S, ROUTER_THREADS, Part
 from benchmarks.slice.sample import Interval, Sample
 from drills.cluster import Cluster, Process
-from drills.launcher import REPOSITORY, ClusterError
+from drills.launcher import REPOSITORY, WAYBILL, ClusterError, run
 
 JOB = REPOSITORY / "target/benchmarks/stock-driver"
 PORT = 27017
@@ -29,6 +29,9 @@ PRIMARY_COUNTERS = ("statements", "pages", "entries_proposed", "lock_waits", "wo
 
 def run_part(part: Part, options: argparse.Namespace) -> dict[str, Any]:
     settings = {"cache_mib": 2048 // part.groups, "log_retention_mib": 64, "router_threads": ROUTER_THREADS, "worker_threads": 2}
+    # A router with a few of the groups has as few of the messages, and must count as busy when it would at full size.
+    if "link_hold_from_per_s" in run(WAYBILL, "router", "--help"):
+        settings["link_hold_from_per_s"] = HOLD_FROM_PER_S * part.groups // GROUPS
     settings |= dict(setting.split("=", 1) for setting in options.set)
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(Cluster(PORT, part.groups, part.routers, settings))
@@ -55,6 +58,7 @@ def run_part(part: Part, options: argparse.Namespace) -> dict[str, Any]:
     figures = _figures(report, interval, processes) | {"round_trip_ms": round_trip_ms, "cores_stolen": interval.cores_stolen()}
     figures["primary_per_s"] = {counter: interval.per_s(counter, [watched["primary"]]) for counter in PRIMARY_COUNTERS}
     figures["cores"] = {use: interval.core_loads(numbers) for use, numbers in cores_by_use.items()}
+    figures["wake_ups_per_s"] = {name: interval.wake_ups_per_s(name) for name in pids}
     return figures | {"threads": {name: interval.thread_loads(name) for name in pids}}
 
 

@@ -25,6 +25,8 @@ class ThreadTime:
     name: str
     running_s: float
     waiting_s: float
+    # How often it has been given a core.
+    runs: int
 
 
 @dataclass(frozen=True)
@@ -72,11 +74,15 @@ class Interval:
         loads = [1 - (self.after.idle_s[core] - self.before.idle_s[core]) / self.seconds for core in cores]
         return {"mean": sum(loads) / len(loads), "max": max(loads)}
 
+    def wake_ups_per_s(self, name: str) -> float:
+        before, after = (sum(thread.runs for thread in sample.threads[name].values()) for sample in (self.before, self.after))
+        return (after - before) / self.seconds
+
     def thread_loads(self, name: str) -> list[dict[str, str | float]]:
         """For each busy thread, the share of the time in which it ran, and in which it waited for a core."""
         loads: list[dict[str, str | float]] = []
         for thread, after in self.after.threads[name].items():
-            before = self.before.threads[name].get(thread, ThreadTime(after.name, 0, 0))
+            before = self.before.threads[name].get(thread, ThreadTime(after.name, 0, 0, 0))
             running, waiting = after.running_s - before.running_s, after.waiting_s - before.waiting_s
             if running / self.seconds >= LOAD_SHOWN_MIN:
                 loads.append({"thread": after.name, "running": running / self.seconds, "waiting": waiting / self.seconds})
@@ -105,7 +111,7 @@ def _thread_times(pid: int) -> dict[int, ThreadTime]:
     for task in Path(f"/proc/{pid}/task").iterdir():
         # A thread may end meanwhile.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            running_ns, waiting_ns, _ = map(int, (task / "schedstat").read_text().split())
+            running_ns, waiting_ns, runs = map(int, (task / "schedstat").read_text().split())
             name = "main" if task.name == str(pid) else (task / "comm").read_text().strip()
-            found[int(task.name)] = ThreadTime(name, running_ns / 1e9, waiting_ns / 1e9)
+            found[int(task.name)] = ThreadTime(name, running_ns / 1e9, waiting_ns / 1e9, runs)
     return found

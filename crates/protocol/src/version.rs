@@ -18,6 +18,8 @@ pub struct VersionGate(u32);
 impl VersionGate {
     /// Members tell each other their uptimes for as long as a link lasts. Nothing is stored, so it goes by the peer's build.
     pub const UPTIMES: Self = Self(32);
+    /// A router's threads share a connection to each node, which holds messages to share packets. It too goes by the peer's build.
+    pub const CHANNELS: Self = Self(32);
     /// The catalog counts the routers that have stopped one after another.
     pub const DRAIN_COUNTS: Self = Self(32);
     /// Data nodes keep the catalog's latest membership, and give it to routers.

@@ -1,7 +1,7 @@
 //! Sockets, threads, files and signals around the cores. journal/decisions/threads.md explains the shape.
 //!
 //! Each core is owned by one thread with an event loop, which takes in all that is ready, runs the core once, and
-//! then writes once to each socket. So batches grow with the load, and nothing waits for one to fill.
+//! then writes once to each socket. So batches grow with the load. Only a busy router's links wait for more; see `net::gathering`.
 
 mod config;
 mod control;
@@ -20,6 +20,7 @@ mod router;
 mod secrets;
 mod settings;
 mod starter;
+mod trial;
 
 pub use config::{
     CLIENT_PORT, GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, check_cluster, mark_file,

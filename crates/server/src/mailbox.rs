@@ -22,8 +22,12 @@ impl<T> Mailbox<T> {
     /// Mail for a loop that has ended is dropped: the process is about to exit.
     pub(crate) fn post(&self, mail: T) {
         if self.sender.send(mail).is_ok() {
-            self.waker.wake().expect("writing to an eventfd cannot fail");
+            self.wake();
         }
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().expect("writing to an eventfd cannot fail");
     }
 }
 

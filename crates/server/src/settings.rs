@@ -23,6 +23,8 @@ pub struct Settings {
     pub move_mib_per_s: u64,
     pub election_timeout_ms: u64,
     pub router_threads: usize,
+    pub link_hold_percent: u64,
+    pub link_hold_from_per_s: u64,
     pub worker_threads: usize,
     pub workers_from_percent: u64,
     pub connections_max: usize,
@@ -105,6 +107,8 @@ impl Default for Settings {
             workers_from_percent: 85,
             // Only as many are used as the load needs.
             router_threads: cores.min(16),
+            link_hold_percent: 50,
+            link_hold_from_per_s: 10_000,
             connections_max: 65_536,
             query_memory_mib: 1024,
             query_disk_mib: 8192,
@@ -154,6 +158,8 @@ election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
 router_threads       the most threads that serve a router's clients; it uses as few as the load needs [one for each core, up to 16]
+link_hold_percent    how long a busy router's request or its reply may wait to share a packet, in hundredths of a round trip; transactions never wait [50]
+link_hold_from_per_s  the messages a second from which a router, or each four of its threads, counts as busy for that [10000]
 connections_max      clients of one router [65536]
 query_memory_mib     a router's memory for all its sorts, pipelines, cursors and unsent results [1024]
 query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]
@@ -279,6 +285,7 @@ test_commands        allow fail points; never in production [false]";
             ("worker_threads", settings.worker_threads as u64, 0..=256),
             ("workers_from_percent", settings.workers_from_percent, 0..=100),
             ("router_threads", settings.router_threads as u64, 1..=256),
+            ("link_hold_percent", settings.link_hold_percent, 0..=200),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),
             ("cursors_max", settings.cursors_max as u64, 2..=1 << 24),

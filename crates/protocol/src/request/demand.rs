@@ -5,8 +5,8 @@
 //! Transactions' statements have a head start. Under overload each would otherwise queue behind thousands of other
 //! requests while its transaction held locks, until the busy documents served nobody and throughput halved.
 
-use super::{DefinitionRequest, GlobalRequest, Request};
-use crate::{CollectionId, ReadTime, WriteScope};
+use super::{CommitRequest, DefinitionRequest, GlobalRequest, Request};
+use crate::{Attempt, CollectionId, ReadTime, RouterMessage, WriteScope};
 
 /// A longer batch is a bulk job.
 const SHORT_BATCH: usize = 16;
@@ -80,6 +80,22 @@ impl Request {
         let demand = Demand { work, urgency, staging };
         assert!(demand.queues() || !demand.is_statement(), "{demand:?} is counted in a backlog that it goes past");
         demand
+    }
+}
+
+impl RouterMessage {
+    /// Whether it and its reply may wait on a busy link, for a part of a round trip, to share a packet. Nothing does that a
+    /// transaction waits for, since that has a dozen trips to make, and may hold locks meanwhile.
+    pub fn is_patient(&self) -> bool {
+        match self {
+            Self::Request { request: Request::Commit(CommitRequest::Claim(claim)), .. } => {
+                claim.attempt == Attempt::ANY_WRITE
+            }
+            Self::Request { request: Request::Read(read), .. } if read.transaction.is_some() => false,
+            Self::Request { request, .. } => request.demand().is_new() && !request.demand().is_urgent(),
+            Self::Forget { .. } | Self::Located(_) => true,
+            _ => false,
+        }
     }
 }
 

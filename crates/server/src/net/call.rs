@@ -12,6 +12,19 @@ const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(10);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(160);
 const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 
+/// A process may keep several connections to one party, each on a line with its own number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Callee {
+    pub party: Party,
+    pub line: u32,
+}
+
+impl From<Party> for Callee {
+    fn from(party: Party) -> Self {
+        Self { party, line: 0 }
+    }
+}
+
 pub(super) struct Call {
     pub(super) destination: Destination,
     pub(super) link: Option<LinkId>,

@@ -12,12 +12,16 @@ use waybill_protocol::{encode_into, encode_to};
 
 const HEADER_BYTES: usize = 8;
 const PIECE_BIT: u32 = 1 << 31;
-pub(super) const PIECE_BYTES: usize = 256 << 10;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
 
 pub(crate) fn append(message: &impl Serialize, output: &mut Vec<u8>) {
+    append_with(|output| encode_into(message, output), output);
+}
+
+pub(super) fn append_with(write_payload: impl FnOnce(&mut Vec<u8>), output: &mut Vec<u8>) {
     let start = output.len();
     output.extend_from_slice(&[0; HEADER_BYTES]);
-    encode_into(message, output);
+    write_payload(output);
     let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
     header.copy_from_slice(&header_of(payload.len(), crc32c::crc32c(payload)));
 }
@@ -40,11 +44,29 @@ impl Frame {
         let mut writer = Runs { shared, runs: VecDeque::new(), copied: Vec::new() };
         encode_to(message, &mut writer);
         writer.end_run();
-        let mut runs = writer.runs;
+        Self::of_runs(writer.runs)
+    }
+
+    /// For a message that has been encoded.
+    pub(crate) fn around(payload: Vec<u8>) -> Self {
+        Self::of_runs([payload.into()].into())
+    }
+
+    fn of_runs(mut runs: VecDeque<Bytes>) -> Self {
         let payload_bytes = runs.iter().map(Bytes::len).sum();
         let checksum = runs.iter().fold(0, |sum, run| crc32c::crc32c_append(sum, run));
         runs.push_front(Bytes::copy_from_slice(&header_of(payload_bytes, checksum)));
         Self { runs, bytes: HEADER_BYTES + payload_bytes }
+    }
+
+    /// With one more byte at the end of its payload. None of it may have been taken, and it must not be `appended`.
+    pub(super) fn ending_in(mut self, byte: u8) -> Self {
+        let header: [u8; HEADER_BYTES] = self.runs[0][..].try_into().expect("the header is a run of its own");
+        let checksum = crc32c::crc32c_append((u64::from_le_bytes(header) >> 32) as u32, &[byte]);
+        self.bytes += 1;
+        self.runs[0] = Bytes::copy_from_slice(&header_of(self.bytes - HEADER_BYTES, checksum));
+        self.runs.push_back(Bytes::copy_from_slice(&[byte]));
+        self
     }
 
     /// From what `append` wrote.

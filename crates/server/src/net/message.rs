@@ -7,15 +7,31 @@ use waybill_protocol::encoded_size;
 use super::frame::{self, Frame};
 
 pub(crate) enum LinkEvent<'a> {
-    Up,
+    Up(Opening),
     Message(Payload<'a>),
     Down,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Opening {
+    /// As in `Callee`, if this end dialled.
+    pub line: u32,
+    pub has_channels: bool,
 }
 
 pub(crate) enum Payload<'a> {
     Borrowed(&'a [u8]),
     /// It came in pieces. Whoever shares the links with another thread should let go of them before decoding it.
     Assembled(Bytes),
+}
+
+impl Payload<'_> {
+    pub(super) fn without_last_byte(self) -> Self {
+        match self {
+            Self::Borrowed(bytes) => Self::Borrowed(&bytes[..bytes.len() - 1]),
+            Self::Assembled(bytes) => Self::Assembled(bytes.slice(..bytes.len() - 1)),
+        }
+    }
 }
 
 impl std::ops::Deref for Payload<'_> {

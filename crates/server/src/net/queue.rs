@@ -5,15 +5,16 @@
 
 use std::collections::VecDeque;
 
-use serde::Serialize;
-
 use super::Stream;
+use super::channel::CHANNELS_MAX;
 use super::frame::{self, Frame};
 
 #[derive(Default)]
 pub(super) struct Queue {
-    frames: VecDeque<(Frame, Kind)>,
+    /// Each with its channel.
+    frames: VecDeque<(Frame, Kind, usize)>,
     bytes: usize,
+    bytes_by_channel: [usize; CHANNELS_MAX],
     /// How many of those are of `Kind::Relayed`.
     relayed_bytes: usize,
     /// What has gone straight to the stream since it was last fed.
@@ -22,8 +23,10 @@ pub(super) struct Queue {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
-    /// It is lost only with its link. Only this kind may pass those in the queue, if it is small.
+    /// It is lost only with its link. It passes those in the queue, if it is small.
     Sent,
+    /// As `Sent`, but it may wait a little for others to share its packet.
+    Patient,
     /// Its sender can repeat it, so it is dropped if the link is far behind.
     Offered,
     /// As `Offered`, but its sender is told to slow down, and would take seconds to repeat it.
@@ -35,17 +38,27 @@ impl Queue {
         self.bytes
     }
 
+    pub(super) fn bytes_of(&self, channel: usize) -> usize {
+        self.bytes_by_channel[channel]
+    }
+
     pub(super) fn relayed_bytes(&self) -> usize {
         self.relayed_bytes
     }
 
-    pub(super) fn push(&mut self, stream: &mut Stream, message: &impl Serialize, kind: Kind) {
+    pub(super) fn push(
+        &mut self,
+        stream: &mut Stream,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+        kind: Kind,
+        channel: usize,
+    ) {
         let output = stream.output();
         let start = output.len();
-        frame::append(message, output);
+        frame::append_with(write_payload, output);
         let bytes = output.len() - start;
         // What is relayed always waits here, since the stream does not know whose bytes it holds.
-        let may_skip = kind == Kind::Sent || kind == Kind::Offered && self.frames.is_empty();
+        let may_skip = matches!(kind, Kind::Sent | Kind::Patient) || kind == Kind::Offered && self.frames.is_empty();
         if bytes <= frame::PIECE_BYTES && may_skip {
             self.passed = self.passed.saturating_add(bytes);
         } else {
@@ -53,16 +66,18 @@ impl Queue {
             self.push_frame(
                 Frame::appended(if is_all { std::mem::take(output) } else { output.split_off(start) }),
                 kind,
+                channel,
             );
         }
     }
 
-    pub(super) fn push_frame(&mut self, frame: Frame, kind: Kind) {
+    pub(super) fn push_frame(&mut self, frame: Frame, kind: Kind, channel: usize) {
         self.bytes += frame.bytes();
+        self.bytes_by_channel[channel] += frame.bytes();
         if kind == Kind::Relayed {
             self.relayed_bytes += frame.bytes();
         }
-        self.frames.push_back((frame, kind));
+        self.frames.push_back((frame, kind, channel));
     }
 
     /// Writes what the kernel will take, up to so many helpings, since other links are waiting. Returns whether it might take more.
@@ -86,7 +101,7 @@ impl Queue {
         let bytes_left = self.bytes.saturating_sub(unsent.max(frame::PIECE_BYTES));
         self.passed = 0;
         while self.bytes > bytes_left {
-            let (first, kind) = &mut self.frames[0];
+            let (first, kind, channel) = &mut self.frames[0];
             let part = first.take_part();
             if part.len() == first.bytes() {
                 stream.output().extend_from_slice(&part);
@@ -94,6 +109,7 @@ impl Queue {
                 frame::append_piece(&part, stream.output());
             }
             self.bytes -= part.len();
+            self.bytes_by_channel[*channel] -= part.len();
             if *kind == Kind::Relayed {
                 self.relayed_bytes -= part.len();
             }

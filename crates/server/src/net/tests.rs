@@ -56,7 +56,7 @@ impl End {
         self.links.receive(now, &mut vec![0; SCRATCH_BYTES], |id, _, event| {
             self.link = Some(id);
             self.heard.push(match event {
-                LinkEvent::Up => "up".into(),
+                LinkEvent::Up(_) => "up".into(),
                 LinkEvent::Message(payload) => decode(&payload)?,
                 LinkEvent::Down => "down".into(),
             });

@@ -125,7 +125,7 @@ impl Batch {
 impl Received {
     fn of(event: LinkEvent<'_>) -> Self {
         match event {
-            LinkEvent::Up => Self::Decoded(FromRouter::Came),
+            LinkEvent::Up(_) => Self::Decoded(FromRouter::Came),
             LinkEvent::Message(Payload::Borrowed(message)) => Self::Decoded(decode(message)),
             LinkEvent::Message(Payload::Assembled(message)) => Self::Large(message),
             LinkEvent::Down => Self::Decoded(FromRouter::Left),

@@ -12,11 +12,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Waker};
-use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage, RouterMessage};
 
 use super::event_loop::lock;
 use super::intake::Batch;
-use crate::net::{self, Kind, Links, Outgoing, SCRATCH_BYTES, Source};
+use super::patient_requests::PatientRequests;
+use crate::net::{self, Kind, Links, Outgoing, SCRATCH_BYTES, Source, Timer};
 use crate::process;
 
 /// Between turns it is deaf, so that a router need not wake it, nor it a worker, for each message.
@@ -33,6 +34,7 @@ pub(super) struct LinkThread {
     shared: Arc<Shared>,
     waker: Waker,
     has_links: bool,
+    patient_requests: PatientRequests,
     /// Of this turn.
     replies: Vec<Reply>,
     calls: Vec<Call>,
@@ -64,9 +66,10 @@ impl LinkThread {
         let waker = Waker::new(poll.registry(), Source::Waker.into())?;
         let links = Arc::new(Mutex::new(own.sibling(poll.registry().try_clone()?)));
         let shared = Arc::new(Shared { links, orders: Default::default(), is_behind: false.into() });
-        let served = shared.clone();
-        process::spawn("links", move || served.serve(poll, wake))?;
-        Ok(Self { shared, waker, has_links: false, replies: Vec::new(), calls: Vec::new() })
+        let (served, timer) = (shared.clone(), Timer::register(poll.registry())?);
+        process::spawn("links", move || served.serve(poll, timer, wake))?;
+        let (patient_requests, replies, calls) = Default::default();
+        Ok(Self { shared, waker, has_links: false, patient_requests, replies, calls })
     }
 
     /// For what need not keep its order. Lock the node's own links first.
@@ -106,9 +109,15 @@ impl LinkThread {
         self.has_links = false;
     }
 
+    /// Show it what routers ask, so that it knows which replies may wait.
+    pub(super) fn note_request(&mut self, message: &RouterMessage) {
+        self.patient_requests.note(message);
+    }
+
     pub(super) fn send(&mut self, own: &Mutex<Links>, link: LinkId, message: NodeMessage) {
         let kind = match &message {
             NodeMessage::Relayed { message, .. } if message.len() >= LARGE_MESSAGE_BYTES => Kind::Relayed,
+            reply if self.patient_requests.is_answered_by(reply) => Kind::Patient,
             _ => Kind::Sent,
         };
         let message = Outgoing::prepare(message, |_| Vec::new());
@@ -148,7 +157,7 @@ impl LinkThread {
 }
 
 impl Shared {
-    fn serve(&self, mut poll: Poll, wake: impl Fn()) {
+    fn serve(&self, mut poll: Poll, mut timer: Timer, wake: impl Fn()) {
         crate::avoid_disk_interrupts();
         let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);
         loop {
@@ -170,7 +179,7 @@ impl Shared {
             }
             // After a long turn too, or others that want the lock might never get it.
             std::thread::sleep(TURN_GAP.saturating_sub(began.elapsed()).max(Duration::from_micros(1)));
-            net::wait(&mut poll, &mut events, &[deadline]);
+            timer.wait(&mut poll, &mut events, &[deadline]);
         }
     }
 

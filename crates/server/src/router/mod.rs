@@ -1,5 +1,6 @@
 //! A router's process. The main thread accepts clients and deals them out. Each worker thread owns its clients and
-//! its own link to every node, so a request never crosses threads. Between requests a client may; see `balance`.
+//! its own link to every node, so one thread runs all of a request. Between requests a client may move; see `balance`.
+//! The links of up to four threads go over the same connections; see `shared_links`.
 
 mod admin;
 mod allowance;
@@ -14,6 +15,7 @@ mod event_loop;
 mod gate;
 mod history;
 mod scratch;
+mod shared_links;
 mod slow_log;
 mod steward;
 mod surroundings;
@@ -39,7 +41,7 @@ use crate::config::RouterConfig;
 use crate::control::Control;
 use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
-use crate::net::{Links, Listener, Party, Source};
+use crate::net::{HoldPolicy, Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
@@ -52,6 +54,7 @@ use drain::Drain;
 use event_loop::EventLoop;
 use history::History;
 use scratch::TemporaryFiles;
+use shared_links::SharedLinks;
 use steward::Steward;
 use surroundings::Surroundings;
 use traffic::Traffic;
@@ -152,9 +155,21 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         node_requests: Counter::default(),
         burden_bytes: Arc::default(),
     };
-    for (number, (poll, inbox)) in polls.into_iter().zip(inboxes).enumerate() {
-        let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone())
-            .with_tls(link_tls.clone());
+    let holds = HoldPolicy {
+        share_of_round_trip: settings.link_hold_percent as f64 / 100.0,
+        from_per_s: settings.link_hold_from_per_s as f64,
+    };
+    let new_links = |registry| {
+        Links::new(&config.cluster, Party::Router, own_ip, registry, links.clone())
+            .with_tls(link_tls.clone())
+            .with_holds(holds)
+    };
+    let (sharing, mut ends) = (crate::trial::get().threads_sharing, Vec::new());
+    for (polls, mailboxes) in polls.chunks(sharing).zip(workers.mailboxes.chunks(sharing)) {
+        let wakers = mailboxes.iter().cloned().map(|mailbox| Box::new(move || mailbox.wake()) as _).collect();
+        ends.extend(SharedLinks::for_threads(polls[0].registry(), wakers, new_links)?);
+    }
+    for (number, ((poll, inbox), links)) in polls.into_iter().zip(inboxes).zip(ends).enumerate() {
         let (router, service, loads) = (router.clone(), service.clone(), workers.loads.clone());
         let clients = Clients::new(workers.clone(), number, client_tls.clone(), allowance.clone());
         let (meter, node_requests) = (traffic.meter(), workers.node_requests.clone());
