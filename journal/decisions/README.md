@@ -81,6 +81,7 @@ The problem, the options that were tried, and why one was chosen.
 | [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
 | [An archive follows the ledgers](following-the-ledgers.md) | 2027-01-10 | current |
+| [Connections that a router's threads share, and that hold messages](shared-links.md) | 2027-01-10 | current |
 | [Format 30 opens after a full stop, and format 31's gates go](stopped-upgrades.md) | 2027-01-10 | current |
 | [Forming a cluster from one list of machines](forming-from-a-topology.md) | 2027-01-10 | current |
 | [Keeping drivers through a short cut, and through a rolling restart](drivers-through-cuts-and-restarts.md) | 2027-01-10 | current |

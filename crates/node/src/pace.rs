@@ -26,12 +26,11 @@ pub(crate) struct Pace {
     next_hurried: Instant,
     /// The last entry took longer than `GAP_MAX` to commit.
     is_sluggish: bool,
-    pub(crate) trial_gap: Duration,
 }
 
 impl Pace {
     pub(crate) fn note_proposed(&mut self, now: Instant, was_hurried: bool) {
-        self.next_entry = Some(now + if self.trial_gap.is_zero() { GAP_MAX } else { self.trial_gap });
+        self.next_entry = Some(now + GAP_MAX);
         if was_hurried {
             let unused_since = Instant(now.0.saturating_sub(HURRIED_GAP * HURRIED_BURST));
             self.next_hurried = self.next_hurried.clamp(unused_since, now) + HURRIED_GAP;
@@ -42,7 +41,7 @@ impl Pace {
     pub(crate) fn note_committed(&mut self, now: Instant, proposed: Instant, operations: u32, is_last: bool) {
         let took = now - proposed;
         self.is_sluggish = took >= GAP_MAX;
-        if is_last && self.trial_gap.is_zero() {
+        if is_last {
             let rests = operations >= CROWDED_OPERATIONS && took >= UNHURRIED_COMMIT;
             self.next_entry = rests.then(|| proposed + (took + took / 2).min(GAP_MAX));
         }

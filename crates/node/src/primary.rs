@@ -85,9 +85,6 @@ impl Primary {
         let is_contended = self.shard.holds_up_others();
         let is_hurried =
             is_contended || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
-        let gap = std::time::Duration::from_micros(crate::TRIAL_GAP_US.load(std::sync::atomic::Ordering::Relaxed));
-        let is_hurried = is_hurried && gap.is_zero();
-        self.pace.trial_gap = gap;
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }

@@ -20,7 +20,6 @@ mod router;
 mod secrets;
 mod settings;
 mod starter;
-mod trial;
 
 pub use config::{
     CLIENT_PORT, GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, check_cluster, mark_file,

@@ -285,7 +285,7 @@ test_commands        allow fail points; never in production [false]";
             ("worker_threads", settings.worker_threads as u64, 0..=256),
             ("workers_from_percent", settings.workers_from_percent, 0..=100),
             ("router_threads", settings.router_threads as u64, 1..=256),
-            ("link_hold_percent", settings.link_hold_percent, 0..=200),
+            ("link_hold_percent", settings.link_hold_percent, 0..=100),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),
             ("cursors_max", settings.cursors_max as u64, 2..=1 << 24),

@@ -131,8 +131,7 @@ impl Gathering {
             (Some(policy), _) if self.traffic.renew(now) => {
                 gatherer.traffic.renew(now);
                 let round_trip = self.round_trips.into_iter().min().expect("some are kept");
-                let hold =
-                    round_trip.mul_f64(policy.share_of_round_trip * crate::trial::get().hold_scale).min(HOLD_MAX);
+                let hold = round_trip.mul_f64(policy.share_of_round_trip).min(HOLD_MAX);
                 let is_busy = gatherer.traffic.per_s >= policy.from_per_s;
                 let pays = is_busy && self.traffic.per_s * hold.as_secs_f64() >= COMPANY_MIN;
                 self.hold = if pays { hold } else { Duration::ZERO };

@@ -19,8 +19,7 @@ impl Default for PatientRequests {
 impl PatientRequests {
     pub(super) fn note(&mut self, message: &RouterMessage) {
         if let RouterMessage::Request { id, .. } = message
-            && crate::trial::is_patient(message)
-            && crate::trial::get().holds_replies
+            && message.is_patient()
         {
             self.0[place_of(*id)] = Some(*id);
         }

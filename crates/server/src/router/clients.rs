@@ -84,7 +84,7 @@ impl Clients {
     pub(super) fn note_turn(&mut self, began: Instant, links: usize, reach: impl FnOnce() -> Reach) {
         self.balance.note_turn(began, Instant::now(), || {
             let Reach { groups, groups_without_primary, .. } = reach();
-            // Links may have half of what clients have left.
+            // Links may have half of what clients have left, even with nodes of the last release, for which threads share none.
             let descriptors = (spare_descriptors(0).0 - self.workers.connections.get()).max(0) as usize / 2;
             Connectivity {
                 primaries: groups - groups_without_primary,

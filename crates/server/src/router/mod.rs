@@ -41,7 +41,7 @@ use crate::config::RouterConfig;
 use crate::control::Control;
 use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
-use crate::net::{HoldPolicy, Links, Listener, Party, Source};
+use crate::net::{CHANNELS_MAX, HoldPolicy, Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
@@ -164,8 +164,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
             .with_tls(link_tls.clone())
             .with_holds(holds)
     };
-    let (sharing, mut ends) = (crate::trial::get().threads_sharing, Vec::new());
-    for (polls, mailboxes) in polls.chunks(sharing).zip(workers.mailboxes.chunks(sharing)) {
+    let mut ends = Vec::new();
+    for (polls, mailboxes) in polls.chunks(CHANNELS_MAX).zip(workers.mailboxes.chunks(CHANNELS_MAX)) {
         let wakers = mailboxes.iter().cloned().map(|mailbox| Box::new(move || mailbox.wake()) as _).collect();
         ends.extend(SharedLinks::for_threads(polls[0].registry(), wakers, new_links)?);
     }

@@ -208,10 +208,4 @@ impl Desk {
         inbox.is_asleep = inbox.news.is_empty();
         inbox.is_asleep
     }
-
-    pub(super) fn rouse(&self) {
-        if std::mem::take(&mut self.inbox.lock().is_asleep) {
-            (self.wake)();
-        }
-    }
 }

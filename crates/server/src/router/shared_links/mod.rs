@@ -7,7 +7,7 @@
 //! system calls for all of them. If it is taken, the thread leaves word, and the one that has it does that work too.
 //!
 //! Only the first thread is woken by the sockets. Clients gather on it, so it is the likeliest to be awake, and to be the one that
-//! a reply is for. The others look at each of their own turns, and set an alarm in case the first is held up.
+//! a reply is for. The others look at each of their own turns. Each sets an alarm, in case the thread that it counts on is held up.
 
 mod exchange;
 mod lines;
@@ -38,7 +38,7 @@ const READ: u8 = 1;
 const SEND: u8 = 2;
 /// A thread then goes back to its own clients, and does the rest at its next turn.
 const ROUNDS_MAX: usize = 2;
-/// A thread that is not the first sleeps for this long, or for as long again as its links have been still.
+/// A thread sleeps for this long, or for as long again as its links have been still.
 const ALARM_MIN: Duration = Duration::from_millis(2);
 /// What a thread may send on a link before it hears that the link has room. Small and large messages count apart.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -68,7 +68,6 @@ struct Shared {
     exchange: Mutex<Exchange>,
     desks: Vec<Desk>,
     work: AtomicU8,
-    owner: std::sync::OnceLock<Desk>,
 }
 
 struct Link {
@@ -94,25 +93,10 @@ impl SharedLinks {
     ) -> io::Result<Vec<Self>> {
         assert!(wakers.len() <= CHANNELS_MAX, "{} threads cannot share a connection", wakers.len());
         let poll = Poll::new()?;
-        let reader = crate::trial::get().has_reader.then(Poll::new).transpose()?;
-        let first = reader.as_ref().map_or(first, Poll::registry);
         first.register(&mut SourceFd(&poll.as_raw_fd()), Source::SharedLinks.into(), Interest::READABLE)?;
         let exchange = Exchange::new(links(poll.registry().try_clone()?), poll, wakers.len())?;
         let desks = wakers.into_iter().map(Desk::new).collect();
-        let shared = Arc::new(Shared { exchange: exchange.into(), desks, work: 0.into(), owner: Default::default() });
-        if let Some(mut poll) = reader {
-            let (waker, shared) = (mio::Waker::new(poll.registry(), Source::Waker.into())?, shared.clone());
-            _ = shared.owner.set(Desk::new(Box::new(move || waker.wake().unwrap())));
-            crate::process::spawn("links", move || {
-                let (mut events, desk) = (mio::Events::with_capacity(4), shared.owner.get().unwrap());
-                loop {
-                    desk.take_news(&mut Tray::default());
-                    let is_done = shared.serve(READ | SEND) && desk.fall_asleep();
-                    let is_done = is_done && !(crate::trial::get().has_owner && shared.work.load(SeqCst) != 0);
-                    crate::net::wait(&mut poll, &mut events, &[(!is_done).then(Instant::now)]);
-                }
-            })?;
-        }
+        let shared = Arc::new(Shared { exchange: exchange.into(), desks, work: 0.into() });
         let end = |seat| Self {
             shared: shared.clone(),
             seat,
@@ -144,7 +128,7 @@ impl SharedLinks {
         mut handle: impl FnMut(NodeId, NodeEvent<'_>) -> io::Result<()>,
     ) {
         let desk = &self.shared.desks[self.seat];
-        if (has_event || self.seat > 0) && !crate::trial::get().has_reader || self.has_leftovers {
+        if has_event || self.seat > 0 || self.has_leftovers || self.shared.work.load(SeqCst) != 0 {
             desk.note_awake();
             self.has_leftovers = !self.shared.serve(READ);
         }
@@ -201,21 +185,16 @@ impl SharedLinks {
         if !self.orders.is_empty() {
             self.stirred_at = now;
             self.shared.desks[self.seat].leave_orders(&mut self.orders);
-            if crate::trial::get().has_owner {
-                self.shared.work.fetch_or(SEND, SeqCst);
-                return self.shared.owner.get().unwrap().rouse();
-            }
             self.has_leftovers |= !self.shared.serve(SEND);
         }
     }
 
     /// Call it last in each turn. Returns when `receive` must next be called, if nothing wakes the thread sooner.
-    pub(super) fn prepare_to_sleep(&self, now: Instant) -> Option<Instant> {
+    pub(super) fn prepare_to_sleep(&self, now: Instant) -> Instant {
         if self.has_leftovers || !self.shared.desks[self.seat].fall_asleep() {
-            return Some(now);
+            return now;
         }
-        let has_alarm = self.seat > 0 && !crate::trial::get().has_reader;
-        has_alarm.then(|| now + now.saturating_duration_since(self.stirred_at).max(ALARM_MIN))
+        now + now.saturating_duration_since(self.stirred_at).max(ALARM_MIN)
     }
 }
 

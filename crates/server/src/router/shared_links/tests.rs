@@ -160,7 +160,9 @@ fn a_thread_that_is_held_up_holds_up_no_other_and_loses_nothing() {
     rig.held_up = Some(0);
     (0..3).for_each(|seat| rig.node.links.send(rig.link_of(seat), &"reply"));
     let now = Instant::now();
-    assert!(rig.threads[1].prepare_to_sleep(now).is_some(), "nothing else would wake it");
+    rig.say(1, "request");
+    rig.threads[1].flush(now);
+    assert!(rig.threads[1].prepare_to_sleep(now) <= now + ALARM_MIN, "nothing else would wake it");
     rig.run_until(|rig| rig.heard[1..] == [["up", "reply"]; 2]);
     rig.held_up = None;
     rig.run_until(|rig| rig.heard[0] == ["up", "reply"]);
