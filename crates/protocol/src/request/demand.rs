@@ -6,7 +6,7 @@
 //! requests while its transaction held locks, until the busy documents served nobody and throughput halved.
 
 use super::{CommitRequest, DefinitionRequest, GlobalRequest, Request};
-use crate::{Attempt, CollectionId, ReadTime, RouterMessage, WriteScope};
+use crate::{CollectionId, ReadTime, RouterMessage, WriteScope};
 
 /// A longer batch is a bulk job.
 const SHORT_BATCH: usize = 16;
@@ -84,16 +84,13 @@ impl Request {
 }
 
 impl RouterMessage {
-    /// Whether it and its reply may wait on a busy link, for a part of a round trip, to share a packet. Nothing does that a
-    /// transaction waits for, since that has a dozen trips to make, and may hold locks meanwhile.
+    /// Whether it and its reply may wait on a busy link, for a part of a round trip, to share a packet. A transaction's
+    /// requests never do, since it has a dozen trips to make, and may hold locks meanwhile.
     pub fn is_patient(&self) -> bool {
         match self {
-            Self::Request { request: Request::Commit(CommitRequest::Claim(claim)), .. } => {
-                claim.attempt == Attempt::ANY_WRITE
-            }
+            Self::Request { request: Request::Commit(CommitRequest::Claim(claim)), .. } => claim.is_for_write(),
             Self::Request { request: Request::Read(read), .. } if read.transaction.is_some() => false,
             Self::Request { request, .. } => request.demand().is_new() && !request.demand().is_urgent(),
-            Self::Forget { .. } | Self::Located(_) => true,
             _ => false,
         }
     }

@@ -453,7 +453,7 @@ impl Cluster {
         worker.drain_effects_within(has_room, |effect| match effect {
             Effect::Dial { group, .. } => dialled.push(group),
             Effect::HangUp { .. } => {}
-            Effect::Send { to, message } => sent.push((to.group, message.clone())),
+            Effect::Send { to, message, .. } => sent.push((to.group, message.clone())),
         });
         for group in dialled.into_iter().filter(|group| self.groups.contains_key(group)) {
             worker.handle_link_up(self.now, node(group));

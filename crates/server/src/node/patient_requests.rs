@@ -18,11 +18,12 @@ impl Default for PatientRequests {
 
 impl PatientRequests {
     pub(super) fn note(&mut self, message: &RouterMessage) {
-        if let RouterMessage::Request { id, .. } = message
-            && message.is_patient()
-        {
-            self.0[place_of(*id)] = Some(*id);
-        }
+        let id = match message {
+            RouterMessage::Request { id, .. } if message.is_patient() => *id,
+            RouterMessage::Rider { id, .. } => *id,
+            _ => return,
+        };
+        self.0[place_of(id)] = Some(id);
     }
 
     pub(super) fn is_answered_by(&self, message: &NodeMessage) -> bool {

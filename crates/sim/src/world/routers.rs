@@ -197,7 +197,7 @@ impl World {
                     }
                 }
             }
-            Effect::Send { to, message } => {
+            Effect::Send { to, message, .. } => {
                 let link = thread.links.get(&self.node_index(to.group, to.member));
                 self.send_to_node(*link.expect("a router sends only on links that are up"), message);
             }

@@ -24,8 +24,8 @@ pub enum Effect<'a> {
     Dial { group: GroupId, addresses: &'a [String] },
     /// The group has been removed: close its links, and dial it no more.
     HangUp { group: GroupId, members: usize },
-    /// Only ever for a link that is up. It may be lost.
-    Send { to: NodeId, message: &'a RouterMessage },
+    /// Only ever for a link that is up. It may be lost. If it `is_patient`, it may wait a little to share a packet.
+    Send { to: NodeId, message: &'a RouterMessage, is_patient: bool },
 }
 
 pub(super) enum Outgoing {
@@ -83,7 +83,7 @@ impl Links {
                 }
                 &Outgoing::RelayedPing(via, to) => {
                     if self.groups.get(&via.group).is_some_and(|group| group.is_up(via.member)) {
-                        apply(Effect::Send { to: via, message: &relay(to, &ping) });
+                        apply(Effect::Send { to: via, message: &relay(to, &ping), is_patient: false });
                     }
                     continue;
                 }
@@ -129,14 +129,15 @@ impl Links {
                 self.backup_reads.answer(to, *id, BackupPage::Unavailable);
                 continue;
             }
-            let mut send = |message: &RouterMessage| match via {
-                Some(_) => apply(Effect::Send { to, message: &relay(addressee, message) }),
-                None => apply(Effect::Send { to, message }),
+            let mut send = |message: &RouterMessage, is_patient| match via {
+                Some(_) => apply(Effect::Send { to, message: &relay(addressee, message), is_patient }),
+                None => apply(Effect::Send { to, message, is_patient }),
             };
             if group.primary == Some(addressee) && via == group.detour.via() {
-                group.riders.board(now).for_each(|rider| send(&rider));
+                group.riders.board(now).for_each(|rider| send(&rider, true));
             }
-            send(message);
+            // A rider that leaves by itself is overdue, or is awaited after all.
+            send(message, message.is_patient());
             if let Some(started) = unsent_since {
                 self.send_order.note_sent(to.group, started);
                 if !moving.contains(&to.group) {
