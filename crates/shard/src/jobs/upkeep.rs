@@ -60,7 +60,7 @@ impl Jobs {
         self.remove_deleted(env, log, data, store)
     }
 
-    /// Takes one step. An idle primary takes the next one sooner.
+    /// Takes one step, which is short beside live traffic.
     fn pack_ledger(
         &mut self,
         env: &mut Env,
@@ -78,7 +78,7 @@ impl Jobs {
         if let Some(step) = scheduler.read_step(store, &from, rows, env.now().instant, read)? {
             ledger.store_packing_step(env, log, step);
         }
-        if !env.is_busy() && ledger.next_to_pack(log.view(store))?.is_some() {
+        if ledger.next_to_pack(log.view(store))?.is_some() {
             self.hurry_upkeep(env);
         }
         Ok(())
