@@ -77,15 +77,26 @@ That doubles its writes for a session that is short. A catalog that was restored
 
 ## Times
 
-`benchmarks/aged.py` ran eight groups and 960 sessions. These are single runs of the `quick` profile, on 22 shared cores whose load was 45 before and 80 after. The second build had only the packs and the merged listing.
+`benchmarks/aged.py` ran eight groups and 960 sessions, with a commit to a block. These are single runs of the `quick` profile, alone on ten cores, with files in memory.
 
-| Blocks in all groups | Before: 300,000 | 3 million | After: 300,000 | 3 million |
+| Blocks in all groups | Before: 150,000 | 1.5 million | After: 150,000 | 1.5 million |
 |---|--:|--:|--:|--:|
-| A backup, s | 2.6 | 22.0 | 0.3 | 4.0 |
-| Its files, MB | 7.9 | 63.5 | 0.5 | 4.0 |
-| A restore, s | 13.3 | 35.2 | 0.8 | 3.3 |
-| An archive's first base, s | 1.2 | 3.4 | 0.3 | 1.0 |
-| Its size, MB | 1.4 | 15.0 | 0.2 | 5.6 |
+| A write, median ms | 2.9 | 1.5 | 1.7 | 1.5 |
+| An old status, ms | 3.2 | 2.8 | 1.6 | 1.5 |
+| A restart of the cluster, s | 2.6 | 2.6 | 2.5 | 2.7 |
+| A segment of an archive, s | 0.14 | 0.16 | 0.03 | 0.03 |
+| A write, and a status, after the restore, ms | 2.4; 12 | 2.7; 15 | 1.7; 6.0 | 1.5; 6.3 |
+| A backup, s | 1.4 | 11.1 | 0.19 | 0.98 |
+| Its files, MB | 4.9 | 32 | 0.32 | 2.0 |
+| A restore, s | 6.6 | 18.4 | 0.89 | 1.3 |
+| An archive's first base, s; MB | 0.38; 0.40 | 1.8; 7.4 | 0.11; 0.10 | 0.20; 0.81 |
+
+The first five are level. The rest still follow the age, as they must while they carry every status. Merging gains a factor of the number of groups, so 60 should gain more than these eight; that was not run.
+
+The packs and the merged listing give nearly all of this by themselves. With only those, on crowded cores, three million blocks took 4.0 s to back up and 3.3 s to restore, against 22 and 35 s.
+Sharing packs among bases, and keeping the highest numbers, are shown by tests that count what is read, and were not timed.
+
+An idle primary packed 212,000 old rows of 0.4.0 in under 3 s. One with live traffic managed only 650 a second at first, since it took a short slice every 100 ms. A write's p99 was 7.9 ms meanwhile, against 6.6. It now takes one every 10 ms.
 
 ## What else grows
 
