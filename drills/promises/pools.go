@@ -36,7 +36,7 @@ func (r *Run) poolsWorkload() workload {
 				return
 			case dice < 96:
 				op = c.do(ctx, "plain", crowdPatience, func(ctx context.Context, op *Op) error { return c.pushAndRead(ctx, op, busy) })
-			default: // A driver does not retry this one, so it cannot be sent back.
+			default: // A driver does not retry this one.
 				op = c.do(ctx, "plain-many", crowdPatience, func(ctx context.Context, op *Op) error {
 					_, err := c.coll.UpdateMany(ctx, id(busy), bson.M{"$push": bson.M{"list": c.noteAppend(op, busy)}}, options.UpdateMany().SetUpsert(true))
 					return err

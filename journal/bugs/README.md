@@ -957,7 +957,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
 | [A batch was sent back by each of its groups](transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | 2027-01-10 | fixed |
 | [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
-| [A write in a full pool can use up its driver's retries (open)](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | open |
+| [A write in a full pool can use up its driver's retries](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | fixed |
 | [Queued transactions took the connection that their holder needed](transactions/bug-queued_transactions_take_the_connection_that_their_holder_needs.md) | 2027-01-10 | fixed |
 | [Transactions that only read took turns at a busy document](transactions/bug-transactions_that_only_read_take_turns_at_a_busy_document.md) | 2027-01-10 | fixed |
 | [Transactions' upserts of one `_id` race under the command's collation](transactions/bug-transactions_upserts_of_one_id_race_under_the_commands_collation.md) | 2027-01-10 | fixed |

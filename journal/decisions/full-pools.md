@@ -50,6 +50,8 @@ We had guessed that a connection taken within 10 ms would be rare by chance. But
 
 ## Writes outside a transaction
 
+*The first point below is superseded: [no such write is sent back](plain-writes-keep-waiting.md).*
+
 They cannot be given a transient error. In MongoDB they keep their connections until the transaction expires, after a minute or more (from its manual; we did not run that).
 
 - *A retryable write is sent back once,* with error 462 and a pause. Its receipt has it applied once. A driver retries twice, and through other routers, so only the group can say whether a write has waited before

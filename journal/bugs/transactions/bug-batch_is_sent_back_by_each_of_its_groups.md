@@ -8,4 +8,6 @@
 
 **Fix.** Only the request that has a command's first statement can have it sent back. Any other waits, as an `updateMany` does.
 
-**Tests.** The script, and `a_batch_is_not_sent_back_by_each_of_its_groups` (router).
+That has since given way to [sending no such write back](../../decisions/plain-writes-keep-waiting.md).
+
+**Tests.** The script.

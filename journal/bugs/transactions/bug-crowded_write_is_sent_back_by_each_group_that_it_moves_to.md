@@ -1,6 +1,6 @@
-# A write in a full pool can use up its driver's retries (open)
+# A write in a full pool can use up its driver's retries
 
-*2027-01-10 · transactions · open*
+*2027-01-10 · transactions · fixed*
 
 **How it shows.** A plain write that is [sent back from a full pool](../../decisions/full-pools.md) gives its application error 462, which the manual says that the driver hides. No such write was applied twice.
 
@@ -14,3 +14,7 @@
 And nobody knows how many retries a fault has already cost. The Go driver retries until its deadline, but after an error 462 it allows only two retries in all.
 
 The script's counts are too small to prove that the moves are what matters.
+
+**Fix.** [No write outside a transaction is sent back](../../decisions/plain-writes-keep-waiting.md). That also closes `waiting_write_fails_without_adaptive_retries`, in which a driver had no retry at all.
+
+**Tests.** Both scripts, `test_full_pools.py`, and the tests of `wire/src/pools`.

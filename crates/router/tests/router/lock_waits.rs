@@ -51,9 +51,8 @@ async fn watched<T>(
         if polled.is_ready() || !wait.is_some_and(&ended) {
             return polled;
         }
-        let code =
-            if wait == Some(LockWait::Write) { Code::IngressRequestRateLimitExceeded } else { Code::WriteConflict };
-        client.worker.watch_lock_wait(Some(waybill_document::Error::new(code, "")), || work.as_mut().poll(context)).0
+        let conflict = waybill_document::Error::new(Code::WriteConflict, "");
+        client.worker.watch_lock_wait(Some(conflict), || work.as_mut().poll(context)).0
     });
     (output.await, seen)
 }
@@ -87,33 +86,17 @@ fn readers_who_cannot_be_told_from_writers_soon_give_their_locks_up() {
 }
 
 #[test]
-fn a_write_is_sent_back_only_once_whichever_router_it_comes_through() {
-    let mut cluster = Cluster::with_stock();
-    let token = cluster.write_in(0, id(1), vec![recount(10)]).unwrap();
-    let send = async |client: Client| {
-        watched(&client, |wait| wait == LockWait::Write, client.retryable(id(2)).write(add(0, 1))).await
-    };
-    assert_eq!(cluster.run(1, send).0.unwrap_err().advice, Advice::RepeatWrite);
-    let repeat = cluster.start(2, send);
-    cluster.pass(100);
-    cluster.commit(0, id(1), Some(token)).unwrap();
-    assert!(matches!(cluster.finish(repeat), (Ok(_), Some(LockWait::RepeatedWrite))));
-    assert_eq!(cluster.counts()[0], 11);
-}
-
-#[test]
-fn a_batch_is_not_sent_back_by_each_of_its_groups() {
+fn a_write_outside_a_transaction_is_seen_to_wait_in_any_of_its_groups() {
     let mut cluster = Cluster::with_stock();
     let token = cluster
         .write_in(0, id(1), vec![update(rawdoc! { "site": 1 }, rawdoc! { "$set": { "count": 10 } }, false, false)])
         .unwrap();
     let batch = cluster.start(1, async |client: Client| {
-        let writes = vec![add(0, 1), add(1, 1)];
-        watched(&client, |wait| wait == LockWait::Write, client.retryable(id(2)).write_all(writes, true)).await
+        watched(&client, |_| false, client.retryable(id(2)).write_all(vec![add(0, 1), add(1, 1)], true)).await
     });
     cluster.pass(100);
     cluster.commit(0, id(1), Some(token)).unwrap();
-    assert!(matches!(cluster.finish(batch), (Ok(_), Some(LockWait::RepeatedWrite))));
+    assert!(matches!(cluster.finish(batch), (Ok(_), Some(LockWait::Write))));
     assert_eq!(cluster.counts()[..2], [1, 11]);
 }
 

@@ -68,7 +68,7 @@ impl Scheduler {
         if goes_on {
             return self.waiting.take(txns, ticket).map(Reviewed::GoesOn);
         }
-        self.plain_waits.report(log, task);
+        super::plain_waits::report(log, task);
         let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), env.now().instant - task.arrived);
         let stall = match waiter {

@@ -29,7 +29,6 @@ use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::expiry::ExpiryShare;
 use crate::schedule::load::Load;
-use crate::schedule::plain_waits::PlainWaits;
 use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
 use crate::schedule::routers::Routers;
 use crate::schedule::task::Task;
@@ -43,7 +42,6 @@ pub(crate) struct Scheduler {
     expiry: ExpiryShare,
     routers: Routers,
     load: Load,
-    plain_waits: PlainWaits,
 }
 
 impl Waiters for Scheduler {
@@ -68,7 +66,6 @@ impl Scheduler {
             expiry: ExpiryShare::default(),
             routers: Routers::default(),
             load: Load::new(env.now().instant),
-            plain_waits: PlainWaits::new(),
         }
     }
 

@@ -239,7 +239,7 @@ impl Scheduler {
                 txns.ask_for_decision(log, key);
                 let is_open = writer(&task.request).is_some_and(|(attempt, _)| txns.note_parked(attempt, ticket));
                 if !is_open && txns.has_quiet_holder(env, key, REPORTED_AFTER) {
-                    self.plain_waits.report(log, &task);
+                    super::plain_waits::report(log, &task);
                 }
                 // Only a transaction holds locks, so nothing else can be in a deadlock.
                 env.now().instant + if is_open { SUSPECT_DEADLOCK } else { REPORTED_AFTER }

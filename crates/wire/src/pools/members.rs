@@ -52,6 +52,8 @@ pub(crate) struct Member {
     is_busy: AtomicBool,
     /// When its latest command began or ended.
     changed_at_micros: AtomicU64,
+    /// For how long it had been idle when its latest command began.
+    rest_micros: AtomicU64,
     /// The hash of its latest session.
     session: AtomicU64,
     /// It has just been given back, and its next commands may show that others were waiting for it.
@@ -140,9 +142,20 @@ impl Pools {
 impl Member {
     /// It is in no pool, and is never asked to give anything back, unless `Pools::open` made it.
     pub(crate) fn new(serial: u64, address: IpAddr) -> Arc<Self> {
-        let (is_busy, changed_at_micros, session, is_watched, backs_off, sender) = Default::default();
+        let (is_busy, changed_at_micros, rest_micros, session, is_watched, backs_off, sender) = Default::default();
         let pool = serial.into();
-        Arc::new(Self { serial, address, pool, is_busy, changed_at_micros, session, is_watched, backs_off, sender })
+        Arc::new(Self {
+            serial,
+            address,
+            pool,
+            is_busy,
+            changed_at_micros,
+            rest_micros,
+            session,
+            is_watched,
+            backs_off,
+            sender,
+        })
     }
 
     fn pool(&self) -> u64 {
@@ -150,6 +163,9 @@ impl Member {
     }
 
     pub(crate) fn set_busy(&self, is_busy: bool, now: Instant) {
+        if is_busy {
+            self.rest_micros.store((now - self.state().1).as_micros() as u64, Relaxed);
+        }
         self.is_busy.store(is_busy, Relaxed);
         self.changed_at_micros.store(now.0.as_micros() as u64, Relaxed);
     }
@@ -157,6 +173,10 @@ impl Member {
     /// Whether it is running a command, and since when it has or has not been.
     pub(super) fn state(&self) -> (bool, Instant) {
         (self.is_busy.load(Relaxed), Instant(Duration::from_micros(self.changed_at_micros.load(Relaxed))))
+    }
+
+    pub(super) fn last_rest(&self) -> Duration {
+        Duration::from_micros(self.rest_micros.load(Relaxed))
     }
 
     pub(crate) fn note_backs_off(&self) {

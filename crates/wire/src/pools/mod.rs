@@ -4,8 +4,11 @@
 //! commit, and nothing else of that client's is served. No answer rests on what is done about that here.
 //!
 //! - `members` works out which connections form one pool: those that have carried the same session.
-//! - `waiters` finds out whether a pool is *exhausted*, and then has its youngest waiters give their connections back.
+//! - `waiters` finds out whether a pool is *exhausted*, and then has its youngest waiting transactions give their connections back.
 //! - `pauses` says how long their driver should wait before it comes again.
+//!
+//! Invariant: a write outside a transaction is never sent back. Its driver repeats it only so many times, and nobody here can
+//! know how many are left. If such writes have all the connections, the holder is aborted instead.
 
 mod members;
 mod pauses;
@@ -29,6 +32,7 @@ use crate::connection::Connection;
 
 /// A wait that ends in a conflict after so long has probably timed out.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+const SENT_BACK: &str = "Write conflict: it was waiting for a lock, and its driver had no connection to spare";
 
 /// A command's part in its pool's queue, which it leaves when this is dropped.
 struct Waiter<'a> {
@@ -53,7 +57,7 @@ impl Connection {
             let (polled, wait) = worker.watch_lock_wait(ending.take(), || work.as_mut().poll(context));
             waiter.take_place(wait.filter(|_| polled.is_pending()).map(|wait| self.place_of(mode, wait)));
             if waiter.poll_review(context) {
-                ending = Some(ending_for(mode));
+                ending = Some(Error::new(Code::WriteConflict, SENT_BACK));
                 context.waker().wake_by_ref();
             }
             polled
@@ -61,7 +65,7 @@ impl Connection {
         .await;
 
         let setback = outcome.as_ref().err().and_then(|error| match (error.advice, error.cause.code) {
-            (Advice::RerunTransaction | Advice::RepeatWrite, _) if waiter.has_given_back => Some(Setback::GaveBack),
+            (Advice::RerunTransaction, _) if waiter.has_given_back => Some(Setback::GaveBack),
             (Advice::RerunTransaction, Code::WriteConflict) => Some(Setback::Conflict),
             (Advice::RerunTransaction, Code::NoSuchTransaction) => Some(Setback::Aborted),
             _ => None,
@@ -75,22 +79,10 @@ impl Connection {
         outcome
     }
 
-    /// Outside a transaction, only a write that its driver will repeat can be sent back. Its receipt has it applied once.
+    /// A write outside a transaction may run as one of the router's own, which its driver could not run again.
     fn place_of(&self, mode: Mode, wait: LockWait) -> Place {
-        let wait = match (mode, wait) {
-            (Mode::Transaction { .. }, LockWait::Transaction { .. }) => wait,
-            (Mode::Retryable { .. }, LockWait::Write) if self.member.backs_off() => wait,
-            _ => LockWait::RepeatedWrite,
-        };
+        let wait = if matches!(mode, Mode::Transaction { .. }) { wait } else { LockWait::Write };
         Place { wait, connection: self.serial }
-    }
-}
-
-fn ending_for(mode: Mode) -> Error {
-    const REASON: &str = "it was waiting for a lock, and its driver had no connection to spare";
-    match mode {
-        Mode::Transaction { .. } => Error::new(Code::WriteConflict, format!("Write conflict: {REASON}")),
-        _ => Error::new(Code::IngressRequestRateLimitExceeded, format!("send this write again: {REASON}")),
     }
 }
 

@@ -120,8 +120,36 @@ fn an_exhausted_pool_keeps_its_oldest_waiters_though_another_process_has_free_co
 fn writes_that_cannot_be_sent_back_cost_the_holder_its_transaction() {
     let mut clients = Clients::with_pools(&[12]);
     let _holder = clients.idle_transaction(0);
-    (0..12).for_each(|connection| clients.wait(connection, Some(LockWait::RepeatedWrite)));
+    (0..12).for_each(|connection| clients.wait(connection, Some(LockWait::Write)));
     assert_eq!([clients.review(4900), clients.review(200)], [(vec![], false), (vec![], true)]);
+}
+
+#[test]
+fn an_aborted_holder_that_comes_at_once_shows_the_pool_exhausted_and_a_slow_one_is_given_longer() {
+    for (comes_after, next_abort_after) in [(5, 30), (500, 10_000)] {
+        let mut clients = Clients::with_pools(&[12]);
+        let _holder = clients.idle_transaction(0);
+        let fill = |clients: &mut Clients| (0..12).for_each(|it| clients.wait(it, Some(LockWait::Write)));
+        fill(&mut clients);
+        assert_eq!(clients.review(5000), (vec![], true));
+        clients.members[0].set_busy(false, clients.now);
+        clients.now = clients.now + Duration::from_millis(comes_after);
+        clients.members[0].set_busy(true, clients.now);
+        clients.pools.note_late_holder(&clients.members[0], clients.now);
+        fill(&mut clients);
+        assert_eq!([clients.review(next_abort_after - 10), clients.review(10)], [(vec![], false), (vec![], true)]);
+    }
+}
+
+#[test]
+fn a_write_that_takes_the_connection_of_the_only_probe_leaves_no_long_deadlock() {
+    let mut clients = Clients::with_pools(&[12]);
+    let _holder = clients.idle_transaction(0);
+    (0..11).for_each(|connection| clients.wait(connection, Some(LockWait::Write)));
+    clients.wait(11, None);
+    assert_eq!(clients.review(30), (vec![11], false));
+    clients.wait(11, Some(LockWait::Write));
+    assert_eq!(clients.review(400), (vec![], true));
 }
 
 #[test]

@@ -4,6 +4,9 @@
 //! thinking. So when all of a pool's connections have stood still for a while, one waiter is sent back as a *probe*. If another
 //! session takes its connection at once while the rest still stand, and that happens twice running, the pool is *exhausted*. For a while its
 //! waiters then get only three quarters of it. Otherwise that one rerun is the whole cost, and the next probe needs twice as long a standstill.
+//!
+//! If no waiter can be sent back, the pool's idle transactions are aborted. That is a probe too: it was in vain if the pool has a connection to
+//! spare when such a holder next comes.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -28,9 +31,10 @@ const STANDSTILL_WITHOUT_HOLDER: Duration = Duration::from_millis(200);
 const GROWING_MAX: Duration = Duration::from_secs(1);
 /// And they void at most this many.
 const PROBES_WHILE_GROWING_MAX: u32 = 4;
-/// After this long with no waiter that can be sent back, the pool's idle transactions are aborted.
+/// After this long with no waiter that can be sent back, the pool's idle transactions are aborted. While it is exhausted, `STANDSTILL` is enough.
 const DEADLOCK: Duration = Duration::from_secs(5);
-const DEADLOCK_ONCE_EXHAUSTED: Duration = Duration::from_millis(200);
+/// For a pool that has been exhausted before, or that has filled again after a probe.
+const DEADLOCK_IF_LIKELY: Duration = Duration::from_millis(200);
 /// How soon a connection must be taken. It doubles with each probe in vain, for a client that is far away or slow.
 const TAKEN_WITHIN: Duration = Duration::from_millis(10);
 const SECOND_PROBE_WITHIN: Duration = Duration::from_millis(50);
@@ -46,7 +50,7 @@ const NEXT_TO_GO: usize = 32;
 /// The last gives its connection back first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
-    /// `RepeatedWrite` stands for any command that cannot be sent back.
+    /// `Write` stands for any command that cannot be sent back.
     pub(super) wait: LockWait,
     pub(super) connection: u64,
 }
@@ -71,6 +75,9 @@ pub(super) struct Queue {
     watched: Range<Instant>,
     /// One has been, so until then a second probe needs no standstill.
     suspected_until: Instant,
+    /// When its idle transactions were aborted, until one of them comes.
+    aborted_at: Option<Instant>,
+    aborts_in_vain: u32,
     survey: Option<Survey>,
 }
 
@@ -83,6 +90,8 @@ pub(super) struct Crowd {
     /// When a wait last ended, in a pool that was not exhausted.
     moved_at: Instant,
     suspected_until: Instant,
+    /// When a probe's connection was last taken at once.
+    taken_at: Instant,
     /// Of pools without an idle transaction, since one was last found exhausted or nobody was waiting.
     probes: u32,
     next_probe: Instant,
@@ -117,10 +126,10 @@ impl Pools {
     /// The waiter has been waiting `since` then.
     pub(super) fn review(&self, member: &Member, place: Place, since: Instant, now: Instant) -> Verdict {
         let verdict = self.with_pool(member, |pool, crowd, _| match place.wait {
-            LockWait::Write | LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
+            LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
             _ if pool.queue.places.last() != Some(&place) => None,
-            LockWait::RepeatedWrite => pool.break_deadlock(crowd, now),
-            _ => pool.probe(crowd, now),
+            LockWait::Write => pool.break_deadlock(crowd, now),
+            LockWait::Transaction { .. } => pool.probe(crowd, now),
         });
         verdict.flatten().unwrap_or(Verdict::ReviewAfter(((now - since) / 2).clamp(TAKEN_WITHIN, *REVIEWS.end())))
     }
@@ -147,6 +156,7 @@ impl Pools {
             if now > pool.queue.watched.end || !others.all(|other| has_stood(other)) {
                 return;
             }
+            crowd.taken_at = now;
             let queue = &mut pool.queue;
             let is_new = queue.exhausted_at.is_none() && now >= crowd.suspected_until;
             if is_new && now - crowd.opened_at < STANDSTILL && queue.probes <= PROBES_WHILE_GROWING_MAX {
@@ -160,6 +170,19 @@ impl Pools {
                 crowd.suspected_until = now + SUSPECTED_FOR;
             }
             (queue.probes, crowd.probes) = (0, 0);
+        });
+    }
+
+    /// A command has come for a transaction that had been aborted.
+    pub(crate) fn note_late_holder(&self, member: &Member, now: Instant) {
+        self.with_pool(member, |Pool { members, queue }, crowd, _| {
+            let Some(aborted_at) = queue.aborted_at.take() else { return };
+            let is_spare = |other: &Arc<Member>| matches!(other.state(), (false, since) if now - since >= STANDSTILL);
+            if crowd.opened_at > aborted_at || member.last_rest() >= STANDSTILL || members.values().any(is_spare) {
+                queue.aborts_in_vain = DOUBLINGS_MAX.min(queue.aborts_in_vain + 1);
+            } else {
+                (queue.exhausted_at, queue.probes, queue.aborts_in_vain, crowd.probes) = (Some(now), 0, 0, 0);
+            }
         });
     }
 }
@@ -193,9 +216,7 @@ impl Pool {
         let (still_since, queue) = (still_since?, &mut self.queue);
         let growing_max = if queue.exhausted_at.is_some() { Duration::ZERO } else { GROWING_MAX };
         let still_for = now - still_since.max(crowd.opened_at.min(still_since + growing_max));
-        if now >= queue.watched.end + PROBES_REMEMBERED_FOR {
-            queue.probes = 0;
-        }
+        queue.forget_old_probes(now);
         let is_likely = queue.exhausted_at.is_some() || crowd.waiters >= CROWD;
         if now < queue.suspected_until || now < crowd.suspected_until && queue.probes == 0 {
             // It needs no standstill.
@@ -214,18 +235,24 @@ impl Pool {
         Some(Verdict::GiveBack)
     }
 
-    /// A probe that was in vain has shown that the holder could have a connection.
+    /// Each abort in vain doubles the standstill, so a holder that is only slow commits in the end.
     fn break_deadlock(&mut self, crowd: &Crowd, now: Instant) -> Option<Verdict> {
         let Survey { still_since, has_idle_transaction, .. } = self.survey(now);
-        let is_deadlocked = match self.queue.exhausted_at {
-            Some(_) => now - still_since? >= DEADLOCK_ONCE_EXHAUSTED,
-            None => now - still_since? >= DEADLOCK && crowd.waiters >= CROWD,
+        let (still_since, is_exhausted, queue) = (still_since?, self.is_exhausted(now), &mut self.queue);
+        queue.forget_old_probes(now);
+        // A new pool's connections have shared no session yet, so the probe may have been on one that seems to be another's.
+        let is_in_full_crowd = crowd.waiters >= CROWD && crowd.taken_at > still_since;
+        let standstill = if is_exhausted {
+            STANDSTILL
+        } else if queue.exhausted_at.is_some() || queue.probes > 0 || is_in_full_crowd {
+            DEADLOCK_IF_LIKELY
+        } else {
+            (crowd.waiters >= CROWD).then_some(DEADLOCK)?
         };
+        (has_idle_transaction && now - still_since >= standstill * (1 << queue.aborts_in_vain)).then_some(())?;
+        (queue.aborted_at, queue.watched, queue.survey) = (Some(now), now..now, None);
         let senders = self.members.values().map(|member| &member.sender).filter(|it| it.has_idle_transaction());
-        (is_deadlocked
-            && has_idle_transaction
-            && (self.queue.probes == 0 || now >= self.queue.watched.end + PROBES_REMEMBERED_FOR))
-            .then(|| Verdict::AbortHolders(senders.cloned().collect()))
+        Some(Verdict::AbortHolders(senders.cloned().collect()))
     }
 
     fn survey(&mut self, now: Instant) -> Survey {
@@ -242,6 +269,12 @@ impl Pool {
 }
 
 impl Queue {
+    fn forget_old_probes(&mut self, now: Instant) {
+        if now >= self.watched.end + PROBES_REMEMBERED_FOR {
+            (self.probes, self.aborts_in_vain) = (0, 0);
+        }
+    }
+
     /// For a connection that has closed. Returns how many places it had.
     pub(super) fn forget(&mut self, connection: u64) -> usize {
         self.place_of.remove(&connection).map_or(0, |place| self.places.remove(&place).into())
@@ -253,6 +286,8 @@ impl Queue {
         self.exhausted_at = self.exhausted_at.max(other.exhausted_at);
         self.watched = std::cmp::max_by_key(self.watched.clone(), other.watched, |watched| watched.end);
         self.suspected_until = self.suspected_until.max(other.suspected_until);
+        self.aborted_at = self.aborted_at.max(other.aborted_at);
+        self.aborts_in_vain = self.aborts_in_vain.max(other.aborts_in_vain);
         (self.probes, self.survey) =
             (if self.exhausted_at.is_some() { 0 } else { self.probes.max(other.probes) }, None);
     }

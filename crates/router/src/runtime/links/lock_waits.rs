@@ -4,7 +4,7 @@
 //! and each request that is polled in between is the command's.
 
 use smallvec::SmallVec;
-use waybill_protocol::{Change, GroupId, Request, RequestId, RouterMessage, Stall, Timestamp, Write, WriteScope};
+use waybill_protocol::{Change, GroupId, Request, RequestId, RouterMessage, Timestamp, Write, WriteScope};
 
 use super::Links;
 use crate::error::Cause;
@@ -12,8 +12,7 @@ use crate::error::Cause;
 /// What a command is waiting as. If it has several requests waiting, the least of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockWait {
-    /// A write outside a transaction, of which an earlier copy may have been sent back to its driver.
-    RepeatedWrite,
+    /// A write outside a transaction.
     Write,
     Transaction {
         age: Timestamp,
@@ -54,16 +53,9 @@ impl Links {
         else {
             return;
         };
-        // Each group knows only of its own waits, so only the one with a batch's first statement may have it sent back.
-        let is_first = statements.first().is_some_and(|first| first.number == 0);
         let wait = match *scope {
             WriteScope::Transaction { age, .. } => LockWait::Transaction { age },
-            WriteScope::Alone { .. } | WriteScope::Claiming { .. }
-                if is_first && flight.lock_stall == Stall::Waiting =>
-            {
-                LockWait::Write
-            }
-            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => LockWait::RepeatedWrite,
+            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => LockWait::Write,
         };
         let is_read = statements.first().is_some_and(|first| matches!(first.change, Change::Lock { .. }));
         let group = flight.group;
