@@ -52,7 +52,7 @@ pub enum Rule {
     SplitOnlyCurrentLists,
     /// The earliest time for a fresh read is above every majority-committed entry.
     FreshAboveCommitted,
-    /// It is above every decided commit too.
+    /// It is above every commit that has been pre-committed or decided, too.
     FreshAboveDecided,
     /// A transaction shows no result of a write until its primary is known to have led since the transaction began.
     ConfirmLocks,

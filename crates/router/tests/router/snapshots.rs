@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{DefinitionRequest, GroupId, Request, Timestamp};
+use waybill_protocol::{CommitRequest, DefinitionRequest, GroupId, Request, Timestamp};
 use waybill_router::*;
 
 use crate::client::*;
@@ -50,6 +50,31 @@ fn check_repeats_after_each_step(set_up: impl Fn() -> Cluster, namespace: &'stat
 fn a_snapshot_that_finds_no_collection_is_from_before_its_first_write() {
     let fill = |cluster: &mut Cluster| drop(cluster.run(1, async |it| it.write(insert(rawdoc! {})).await).unwrap());
     check_repeats_after_each_step(|| Cluster::new(1), STOCK, fill);
+}
+
+#[test]
+fn a_group_that_answers_late_does_not_have_the_others_read_again() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(1, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+    let is_decision = |request: &Request| matches!(request, Request::Commit(CommitRequest::Decide(_)));
+    let mut is_first = true;
+    cluster.lose(move |to, request| match to == G0 && is_decision(request) && std::mem::take(&mut is_first) {
+        true => Lose::Request,
+        false => Lose::Nothing,
+    });
+    cluster.commit(1, id(1), Some(token)).unwrap();
+    cluster.pass(20);
+    cluster.requests.clear();
+    let read = cluster.start(0, async |client| client.find(find(rawdoc! { "count": { "$gte": 0 } })).await);
+    cluster.pass(20);
+    let arrivals = (7..9).map(|id| insert(rawdoc! { "_id": id, "site": id % 2, "count": 0 }));
+    let token = cluster.write_in(1, id(2), arrivals.collect()).unwrap();
+    cluster.commit(1, id(2), Some(token)).unwrap();
+    cluster.pass(20);
+    assert!(!read.is_done());
+    assert_eq!(numbers(&cluster.finish(read).unwrap(), "count"), [1, 1, 0]);
+    let is_read = |(group, request): &&(GroupId, Request)| *group != G0 && matches!(request, Request::Read(_));
+    assert_eq!(cluster.requests.iter().filter(is_read).count(), 2);
 }
 
 /// `RATES` becomes a view of so many sites, or with none a collection of one document.

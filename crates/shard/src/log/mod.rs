@@ -326,7 +326,7 @@ impl Log {
     }
 
     pub(crate) fn foretell(&mut self, commit_time: Timestamp) {
-        self.acknowledged.foretell(commit_time)
+        self.acknowledged.note_decision(commit_time)
     }
 
     pub(crate) fn note_decision(&mut self, commit_time: Timestamp) {

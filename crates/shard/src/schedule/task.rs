@@ -3,8 +3,8 @@
 use std::cell::{Cell, OnceCell};
 
 use waybill_protocol::{
-    Answering, Attempt, DefinitionRequest, Effort, Failure, Instant, LARGE_MESSAGE_BYTES, LinkId, NodeMessage, Reply,
-    Request, RequestId, Timestamp, check_size, encoded_size,
+    Answering, Attempt, DefinitionRequest, Effort, Failure, Instant, LARGE_MESSAGE_BYTES, LinkId, NodeMessage, Read,
+    ReadTime, Reply, Request, RequestId, Timestamp, check_size, encoded_size,
 };
 use waybill_storage::StoreError;
 
@@ -97,7 +97,9 @@ impl Scheduler {
         let priority_batch = (self.waiting.len() > 0).then(|| priority_batch(&request, rank, time, belongs));
         let is_dateless = drafts.traits.is_some_and(|it| !it.needs_date);
         let rank = priority_batch.flatten().unwrap_or(rank);
-        let (arrived, progress) = (now.instant, Progress::default());
+        let is_one_of_several = matches!(&request, Request::Read(Read { time: ReadTime::EarliestFresh { .. }, .. }));
+        let arrival_time = is_one_of_several.then(|| log.acknowledged().bound());
+        let (arrived, progress) = (now.instant, Progress { arrival_time, ..Progress::default() });
         Box::new(Task {
             link,
             id,

@@ -118,12 +118,37 @@ fn the_earliest_fresh_time_waits_only_for_a_vote_that_has_been_given() {
     };
     assert!(ids(early.clone()) == [0, 1] && page(early).time < time);
 
+    // No client can have been told of a commit before its pre-commit, so only a read after that must rise to its time.
+    let unbound = primary.send(at_earliest(&read, before));
+    let (ParticipantList { id, attempt, .. }, time) =
+        (participant_list, time.after(std::time::Duration::from_secs(60)));
+    let precommit_record = PrecommitRecord::At(time);
+    primary.call(request::Precommit { id, attempt, lost: [].into(), precommit_record, time }).unwrap();
     let late = primary.send(at_earliest(&read, before));
     primary.pass(50);
-    assert!(primary.answer(late).is_none());
-    let far_ahead = time.after(std::time::Duration::from_secs(60));
-    primary.send(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(far_ahead) });
+    assert!(primary.answer(unbound).is_none() && primary.answer(late).is_none());
+    primary.send(request::Decide { attempt, decision: Decision::Commit(time) });
+    let unbound = primary.await_answer(unbound);
+    assert!(ids(unbound.clone()) == [0, 1] && page(unbound).time < time);
     assert_eq!(ids(primary.await_answer(late)), [9, 0]);
+}
+
+#[test]
+fn the_earliest_fresh_time_does_not_move_on_while_a_read_waits_for_its_turn() {
+    let (mut primary, read) = with_kept_page();
+    let before = page(primary.call(read.clone())).time;
+    let congested = LinkId(99);
+    primary.shard.set_unsent([(congested, 1 << 30)].into_iter());
+    let (id, request) = (RequestId(u64::MAX), at_earliest(&read, before));
+    primary
+        .shard
+        .handle_message(&primary.store, primary.now, congested, RouterMessage::Request { id, request })
+        .unwrap();
+    primary.write(set_rank(9, -1));
+    assert!(primary.answer(id).is_none());
+    primary.shard.set_unsent([].into_iter());
+    let answer = primary.await_answer(id);
+    assert!(ids(answer.clone()) == [0, 1] && page(answer).unchanged_since <= before);
 }
 
 #[test]

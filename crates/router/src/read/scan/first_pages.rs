@@ -2,7 +2,8 @@
 //!
 //! A fresh read lets each group pick its own time, and each says since when its page has been the same. The latest of
 //! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
-//! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
+//! again. To make that rare, they all stay as near to the router's time as the writes allow that they had acknowledged
+//! when the request arrived, however long it then waits.
 
 use smallvec::smallvec;
 use waybill_document::trusted;
