@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Error, Result};
+use waybill_router::Advice;
 
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::commands::{self, Command, Kind};
-use crate::dispatch::Answer;
+use crate::dispatch::{Answer, purpose_of};
 use crate::reply::{self, Purpose, RETRYABLE_CODES, RETRYABLE_WRITE, TRANSIENT};
 
 /// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
@@ -121,7 +122,8 @@ impl Fault {
         }
         let code = self.code?;
         let error = Error::new(code, "Failing command via 'failCommand' failpoint");
-        reply::failure(call.reply, &error, &self.labels(code, command, call));
+        let fail = if self.labels.is_some() { reply::failure } else { reply::paced_failure };
+        fail(call.reply, &error, &self.labels(code, command, call));
         Some(Answer::Complete)
     }
 
@@ -136,14 +138,22 @@ impl Fault {
         true
     }
 
-    /// As MongoDB would label the code. Only a stream's real errors are labelled by their code.
+    /// As MongoDB would label the code, or for an overload, as a real refusal is. Only a stream's real errors are labelled by their code.
     fn labels(&self, code: Code, command: &Command, call: &Call) -> Vec<&str> {
         if let Some(labels) = &self.labels {
             return labels.iter().map(String::as_str).collect();
         }
         let is_statement = call.options.in_transaction && command.kind != Kind::EndTransaction;
         let is_retryable = RETRYABLE_CODES.contains(&code.0);
-        if call.options.in_transaction && TRANSIENT_CODES.contains(&code.0) || is_statement && is_retryable {
+        if code == Code::IngressRequestRateLimitExceeded && self.code.is_some() {
+            let advice = match command.kind {
+                Kind::EndTransaction => Advice::None,
+                _ if is_statement => Advice::RerunTransaction,
+                _ => Advice::BackOff,
+            };
+            let refusal = waybill_router::Error { cause: Error::new(code, ""), advice };
+            reply::labels(&refusal, purpose_of(call.connection, call.message)).to_vec()
+        } else if call.options.in_transaction && TRANSIENT_CODES.contains(&code.0) || is_statement && is_retryable {
             vec![TRANSIENT]
         } else if is_retryable && call.options.transaction_number.is_some() {
             vec![RETRYABLE_WRITE]

@@ -12,6 +12,10 @@ use crate::writer::Writer;
 /// Drivers pause before any retry.
 const OVERLOADED: &str = "SystemOverloadedError";
 const RETRYABLE: &str = "RetryableError";
+/// It speaks of this copy of the command. A driver that has had another error for an earlier copy reports that one.
+const NO_WRITES: &str = "NoWritesPerformed";
+/// The `baseBackoffMS` of an overload. Left to themselves, drivers make all their retries within 0.6 s, and this gives them three.
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(500);
 pub(crate) const TRANSIENT: &str = "TransientTransactionError";
 pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
 const RESUMABLE: &str = "ResumableChangeStreamError";
@@ -21,12 +25,13 @@ pub(crate) const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001
 /// The others after which it lets a change stream resume.
 const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 
-/// Of a command that is safe to repeat after any outage, wherever it failed.
+/// What a command is for, where that bears on its labels.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
     /// A change stream's `aggregate` or `getMore`.
     Stream,
     Commit,
+    RetryableWrite,
     Other,
 }
 
@@ -39,6 +44,10 @@ pub(crate) fn labels(error: &waybill_router::Error, purpose: Purpose) -> &'stati
     match error.advice {
         Advice::None if may_resume => &[RESUMABLE],
         Advice::BackOff if may_resume => &[RESUMABLE, OVERLOADED, RETRYABLE],
+        // Without the last two, drivers repeat a commit a thousand times a second.
+        Advice::None | Advice::RepeatCommit if purpose == Purpose::Commit && is_overloaded => {
+            &[RETRYABLE_WRITE, UNKNOWN_COMMIT, OVERLOADED, RETRYABLE]
+        }
         Advice::None if purpose == Purpose::Commit && is_outage(code) => &[RETRYABLE_WRITE, UNKNOWN_COMMIT],
         Advice::None if matches!(error.cause.code, Code::ChangeStreamHistoryLost | Code::ChangeStreamFatalError) => {
             &["NonResumableChangeStreamError"]
@@ -52,7 +61,9 @@ pub(crate) fn labels(error: &waybill_router::Error, purpose: Purpose) -> &'stati
         // Drivers differ in which of the two they look for.
         Advice::RepeatCommit => &[RETRYABLE_WRITE, UNKNOWN_COMMIT],
         Advice::RepeatWrite => &[RETRYABLE_WRITE],
-        Advice::BackOff => &[OVERLOADED, RETRYABLE],
+        // Older drivers know only the first.
+        Advice::BackOff if purpose == Purpose::RetryableWrite => &[RETRYABLE_WRITE, OVERLOADED, RETRYABLE, NO_WRITES],
+        Advice::BackOff => &[OVERLOADED, RETRYABLE, NO_WRITES],
     }
 }
 
@@ -62,6 +73,14 @@ pub(crate) fn failure(reply: &mut Writer, cause: &Error, labels: &[&str]) {
     reply.double("ok", 0.0);
     error(reply, cause);
     error_labels(reply, labels);
+}
+
+/// As `failure`, and tells a driver that will repeat an overloaded command how long to pause.
+pub(crate) fn paced_failure(reply: &mut Writer, cause: &Error, labels: &[&str]) {
+    failure(reply, cause, labels);
+    if cause.code == Code::IngressRequestRateLimitExceeded && labels.contains(&RETRYABLE) {
+        reply.long("baseBackoffMS", OVERLOAD_BACKOFF.as_millis() as i64);
+    }
 }
 
 /// As `failure`, but a driver first pauses without a connection, for a random time, and sends the command again.

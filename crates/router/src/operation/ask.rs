@@ -168,6 +168,8 @@ impl Operation {
                     self.settle_write_claim().await?;
                     self.note_write_claimed(scope);
                 }
+                Err(Failure::Error(cause))
+                    if self.outlasts_overload && cause.code == Code::IngressRequestRateLimitExceeded => {}
                 Err(failure) => return Err(failure.into_error().unwrap_or_else(unexpected_reply).into()),
             }
             answer = self.call_by(&route, group, request).await?;

@@ -214,6 +214,8 @@ impl Operation {
 
     pub async fn get_more(&mut self, namespace: &str, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
         self.take_await_time(cursor);
+        // A transaction holds locks meanwhile, and can be run again.
+        self.outlasts_overload = self.transaction().is_none();
         let mut batch = perform_noted!(self, self.next_batch(namespace, cursor, size));
         // The failure has closed the cursor, so a driver that tried again would only hide the cause behind `CursorNotFound`.
         if let Err(error) = &mut batch

@@ -75,6 +75,7 @@ impl Operation {
         self.worker.paced(|| write.check()).await?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
+        self.read_only = false;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
         ManyWrite { operation: self, write, route, scan, scanned_at, found, seniority: None, total }.run().await?;
         Ok((total.matched > 0 || !write.is_upsert()).then(|| std::mem::take(total)))

@@ -3,6 +3,7 @@
 use waybill_protocol::Document;
 
 use crate::error::Cause;
+use crate::runtime::TimeLimit;
 
 #[derive(Default)]
 pub struct WriteOptions {
@@ -21,4 +22,6 @@ pub struct WriteOptions {
     pub unbound: Option<Cause>,
     /// Whether the command uses its time, so that any of its updates and deletes may fail in one copy and not in another.
     pub is_timed: bool,
+    /// See `Operation::count_writes_on_timeout`.
+    pub(crate) stop_at: Option<TimeLimit>,
 }

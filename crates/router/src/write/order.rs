@@ -73,6 +73,11 @@ impl Order {
         self.again.insert(index, must_search);
     }
 
+    /// For a write that was taken, and may have been put back since.
+    pub(super) fn recall(&mut self, index: usize) {
+        self.again.entry(index).or_default();
+    }
+
     pub(super) fn note_failure(&mut self, index: usize) {
         if self.is_strict() {
             self.end = self.end.min(index);

@@ -54,13 +54,17 @@ fn a_time_limit_covers_every_batch_but_not_the_time_between() {
 }
 
 #[test]
-fn an_overloaded_get_more_invites_no_retry_of_a_closed_cursor() {
+fn a_get_more_outlasts_an_overload_and_loses_nothing() {
     let (mut cluster, session) = (with_many(), id(1).session);
     let cursor = open(&mut cluster, session, None);
     cluster.lose(|group, _| if group == GroupId::CATALOG { Lose::Nothing } else { Lose::ToOverload });
-    let error = get_more(&mut cluster, session, cursor, None).unwrap_err();
-    assert_eq!((error.cause.code, error.advice), (Code::IngressRequestRateLimitExceeded, Advice::None));
-    assert!(!cluster.worker(0).has_cursor(cursor));
+    let rest = cluster.start(0, async move |client| {
+        client.in_mode(session, Mode::Plain).begin().await?.get_more(STOCK, cursor, None).await
+    });
+    cluster.pass(70_000);
+    assert!(!rest.is_done());
+    cluster.heal();
+    assert_eq!(cluster.finish(rest).unwrap().documents.len(), 299);
 }
 
 #[test]

@@ -63,6 +63,7 @@ mod reservations;
 mod riders;
 mod snapshots;
 mod streams;
+mod time_limits;
 mod transactions;
 mod users;
 mod view_holders;

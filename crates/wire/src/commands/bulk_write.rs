@@ -58,6 +58,9 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     }
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
+    if statements.len() > 1 {
+        operation.count_writes_on_timeout();
+    }
 
     let (mut totals, mut results) = (Totals::default(), Vec::new());
     for (run, writes) in runs.into_iter().zip(bound) {

@@ -151,6 +151,9 @@ async fn write_batch(
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     call.connection.tracker.count(call.name, writes.len());
+    if writes.len() > 1 {
+        operation.count_writes_on_timeout();
+    }
     let mut outcomes = operation.write(&namespace, writes, ordered).await?;
     if let Some(Unpacked { places, .. }) = unpacked {
         outcomes.iter_mut().for_each(|outcome| outcome.index = places[outcome.index]);
