@@ -288,6 +288,11 @@ impl Client {
         documents: &[RawDocumentBuf],
     ) -> Result<RawDocumentBuf> {
         let mut command = command.to_owned();
+        // A cluster's `defaultMaxTimeMS` is meant for applications, and not for reading all of a collection.
+        let name = command.iter().flatten().next().map(|(name, _)| name.as_str());
+        if matches!(name, Some("find" | "aggregate" | "count")) && command.get("maxTimeMS")?.is_none() {
+            command.append(cstr!("maxTimeMS"), 0);
+        }
         command.append(cstr!("lsid"), &self.session);
         self.cluster_time.iter().for_each(|time| command.append(cstr!("$clusterTime"), time));
         let reply = self.caller.call_with(first, database, &command, documents, self.reply_limit)?;

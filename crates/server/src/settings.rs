@@ -37,6 +37,7 @@ pub struct Settings {
     pub client_timeout_s: u64,
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
+    pub default_max_time_ms: u64,
     pub drain_s: u64,
     pub stale_roles_s: u64,
     /// See the router's `Config::claims_always` for what it gains, and why it is off.
@@ -119,6 +120,7 @@ impl Default for Settings {
             client_timeout_s: 60,
             client_buffers_mib: 2048,
             transaction_lifetime_s: 60,
+            default_max_time_ms: 0,
             // Drivers take up to ten to notice.
             drain_s: 15,
             stale_roles_s: 900,
@@ -172,6 +174,7 @@ replica_set          NAME/HOST:PORT, to pose as that replica set's only member; 
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
+default_max_time_ms  the maxTimeMS of a read that gives none, as setClusterParameter's defaultMaxTimeMS sets it; 0 for no limit [0]
 drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
 stale_roles_s        how long a router honours users' roles while the catalog serves only other routers [900]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
@@ -190,7 +193,7 @@ test_expiry_speedup  with test_commands: history, receipts, sessions and cursors
 test_commands        allow fail points; never in production [false]";
 
     /// Those that `waybill cluster settings` can change while processes run.
-    pub const LIVE: [&str; 14] = [
+    pub const LIVE: [&str; 15] = [
         "history_s",
         "log_retention_mib",
         "disk_reserve_mib",
@@ -201,6 +204,7 @@ test_commands        allow fail points; never in production [false]";
         "busy_requests_per_s",
         "busy_for_s",
         "transaction_lifetime_s",
+        "default_max_time_ms",
         "drain_s",
         "stale_roles_s",
         "cursor_history_hours",
@@ -294,6 +298,7 @@ test_commands        allow fail points; never in production [false]";
             ("client_timeout_s", settings.client_timeout_s, 1..=1 << 24),
             ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
             ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),
+            ("default_max_time_ms", settings.default_max_time_ms, 0..=i32::MAX as u64),
             ("drain_s", settings.drain_s, 0..=3600),
             ("stale_roles_s", settings.stale_roles_s, 2..=1 << 24),
             ("connections_max", settings.connections_max as u64, 1..=1 << 24),

@@ -90,6 +90,8 @@ pub(crate) struct Shared {
     pub(crate) missing_features: MissingFeatures,
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
+    /// Zero for none.
+    pub(crate) default_time_limit_ms: AtomicU64,
     pub(crate) logins: LoginThrottle,
     pub(crate) roleless: Ration,
     /// For users who may not write.

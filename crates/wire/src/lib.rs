@@ -12,6 +12,7 @@ mod call;
 mod commands;
 mod compression;
 mod connection;
+mod default_time_limit;
 mod dispatch;
 mod drivers;
 mod fail_point;

@@ -38,7 +38,6 @@ const COMMANDS: &[&str] = &[
     "reshardCollection",
     "revokePrivilegesFromRole",
     "revokeRolesFromRole",
-    "setClusterParameter",
     "setDefaultRWConcern",
     "setParameter",
     "setQuerySettings",

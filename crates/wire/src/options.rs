@@ -39,6 +39,8 @@ pub(crate) struct Options<'a> {
     cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
     pub(crate) time_limit: Option<Duration>,
+    /// It has a `maxTimeMS`, even if that is zero.
+    pub(crate) names_time_limit: bool,
     pub(crate) api: Declared,
     /// A database, and the number of its permit.
     permit: Option<(&'a str, u64)>,
@@ -90,7 +92,7 @@ impl<'a> Options<'a> {
                 if millis > i32::MAX as u64 {
                     return Err(Error::new(Code::BadValue, format!("{millis} value for maxTimeMS is out of range")));
                 }
-                self.time_limit = (millis > 0).then(|| Duration::from_millis(millis));
+                (self.time_limit, self.names_time_limit) = ((millis > 0).then(|| Duration::from_millis(millis)), true);
             }
             "apiStrict" | "apiDeprecationErrors" if value == RawBsonRef::Null => {}
             "apiVersion" if command.convert::<&str>(name, value)? != "1" => {

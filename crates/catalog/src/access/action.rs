@@ -65,17 +65,17 @@ actions! {
 
 const NARROW: &str = "addShard flushRouterConfig fsync getCmdLineOpts getDefaultRWConcern getLog getParameter hostInfo inprog \
     killAnyCursor killAnySession killop listShards moveChunk moveCollection queryStatsRead removeShard rotateCertificates \
-    serverStatus setParameter splitChunk";
+    serverStatus setParameter splitChunk bypassDefaultMaxTimeMS getClusterParameter setClusterParameter";
 
 /// These guard commands that Waybill lacks, or lets any user run. They are kept, so that MongoDB's roles carry over whole.
-const UNUSED: &str = "analyzeShardKey appendOplogNote applicationMessage authSchemaUpgrade bypassDefaultMaxTimeMS \
+const UNUSED: &str = "analyzeShardKey appendOplogNote applicationMessage authSchemaUpgrade \
     bypassWriteBlockingMode checkMetadataConsistency cleanupOrphaned cleanupStructuredEncryptionData clearJumboFlag \
     closeAllDatabases compact compactStructuredEncryptionData connPoolStats connPoolSync convertToCapped cpuProfiler \
-    createSearchIndexes dbHash dropConnections dropSearchIndex forceUUID getClusterParameter getDatabaseVersion getShardMap \
+    createSearchIndexes dbHash dropConnections dropSearchIndex forceUUID getDatabaseVersion getShardMap \
     getShardVersion invalidateUserCache killCursors listClusterCatalog listSearchIndexes listSessions logRotate netstat \
     oidReset planCacheIndexFilter planCacheRead planCacheWrite querySettings queryStatsReadTransformed reIndex \
     refineCollectionShardKey replSetConfigure replSetGetConfig replSetGetStatus replSetHeartbeat replSetStateChange \
-    reshardCollection resync setAuthenticationRestriction setClusterParameter setDefaultRWConcern \
+    reshardCollection resync setAuthenticationRestriction setDefaultRWConcern \
     setFeatureCompatibilityVersion setUserWriteBlockMode shardedDataDistribution shardingState shutdown splitVector \
     storageDetails top touch unlock unshardCollection updateSearchIndex useUUID";
 

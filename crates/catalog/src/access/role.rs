@@ -75,7 +75,7 @@ const DEFINITIONS: &[Definition] = &[
     global(
         "root",
         &[READ, WRITE, LIST, DEFINE, ADMINISTER, &[Shard], VIEW_USERS, MANAGE_USERS],
-        &[ListDatabases, Monitor, ManageCluster, ManageHosts, Backup, Restore, Test],
+        &[ListDatabases, Monitor, ManageCluster, ManageHosts, Backup, Restore, Test, Other("bypassDefaultMaxTimeMS")],
     ),
 ];
 

@@ -4,9 +4,9 @@
 //! drafted.
 //!
 //! Invariant: the core gets each link's messages in the order in which they were read. To it, a worker is only a slower
-//! network.
+//! network. A request whose `Cancel` has come too is left out, as the network might have lost it: nobody waits for it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -73,11 +73,19 @@ impl Intake {
     }
 
     pub(super) fn drain(&mut self) -> impl Iterator<Item = (LinkId, FromRouter)> {
-        self.ready.drain(..).map(|(link, received)| (link, received.decode())).filter(|(link, arrival)| {
+        let cancelled = self.ready.iter().filter_map(|(link, received)| match received {
+            Received::Decoded(FromRouter::Message(RouterMessage::Cancel { id }, _)) => Some((*link, *id)),
+            _ => None,
+        });
+        let (cancelled, garbled) = (BTreeSet::from_iter(cancelled), &mut self.garbled);
+        self.ready.drain(..).map(|(link, received)| (link, received.decode())).filter(move |(link, arrival)| {
             match arrival {
-                FromRouter::Garbled(_) => self.garbled.push(*link),
-                FromRouter::Left => self.garbled.retain(|other| other != link),
-                _ => return !self.garbled.contains(link),
+                FromRouter::Message(RouterMessage::Request { id, .. }, _) if cancelled.contains(&(*link, *id)) => {
+                    return false;
+                }
+                FromRouter::Garbled(_) => garbled.push(*link),
+                FromRouter::Left => garbled.retain(|other| other != link),
+                _ => return !garbled.contains(link),
             }
             true
         })
@@ -159,6 +167,25 @@ mod tests {
             _ => None,
         };
         intake.drain().filter_map(id).collect()
+    }
+
+    #[test]
+    fn a_request_is_left_out_if_its_own_link_has_cancelled_it() {
+        let request = |id| RouterMessage::Request {
+            id: RequestId(id),
+            request: waybill_protocol::request::FreshnessProbe.into(),
+        };
+        let mut intake = Intake::default();
+        for (link, message) in
+            [(1, request(7)), (2, request(7)), (1, request(8)), (1, RouterMessage::Cancel { id: RequestId(7) })]
+        {
+            intake.push(LinkId(link), LinkEvent::Message(Payload::Borrowed(&encode(&message))));
+        }
+        let asked = intake.drain().filter_map(|(link, arrival)| match arrival {
+            FromRouter::Message(RouterMessage::Request { id, .. }, _) => Some((link.0, id.0)),
+            _ => None,
+        });
+        assert_eq!(asked.collect::<Vec<_>>(), [(2, 7), (1, 8)]);
     }
 
     #[test]

@@ -137,6 +137,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let audit = AuditLog::start(&machine.address, settings)?;
     let address = machine.address.clone();
     let service = Service::new(machine, Surroundings { audit: audit.clone(), control: control.clone() });
+    service.set_default_time_limit_ms(settings.default_max_time_ms);
     let (clocks, links) = (Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
@@ -182,6 +183,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let (cluster, worker) = (config.cluster.clone(), workers.mailboxes[0].clone());
     Steward {
         address,
+        service: service.clone(),
         control: control.clone(),
         router: router.clone(),
         traffic: traffic.clone(),

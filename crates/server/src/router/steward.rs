@@ -18,6 +18,7 @@ pub(super) struct Steward {
     pub address: String,
     pub control: Arc<Control>,
     pub router: Router,
+    pub service: waybill_wire::Service,
     pub traffic: Arc<Traffic>,
     pub worker: Mailbox<Mail>,
 }
@@ -40,6 +41,7 @@ impl Steward {
 
     fn apply(&self, Obeyed { directives, settings, certificate_error }: Obeyed, reports_reload: bool) {
         self.router.tune(tuning(&settings));
+        self.service.set_default_time_limit_ms(settings.default_max_time_ms);
         self.traffic.slow_log.set_threshold_ms(settings.slow_command_ms);
         if reports_reload {
             let address = self.address.clone();

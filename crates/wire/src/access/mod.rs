@@ -78,7 +78,7 @@ impl Connection {
     }
 
     /// False for an unauthenticated client.
-    fn ask_user(&self, question: impl FnOnce(&User) -> bool) -> bool {
+    pub(crate) fn ask_user(&self, question: impl FnOnce(&User) -> bool) -> bool {
         self.login.borrow().account.as_ref().and_then(|account| account.with_user(question)) == Some(true)
     }
 

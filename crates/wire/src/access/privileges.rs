@@ -75,6 +75,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "changeSettings" | "stepDownPrimary" | "shrinkGroup" | "emptyMachine" | "finalizeUpgrade" => {
             Need::Cluster(ManageCluster)
         }
+        "getClusterParameter" | "setClusterParameter" => Need::Cluster(ManageCluster),
         "rotateCertificates" => Need::Cluster(ManageHosts),
         "listSettings" | "clusterVersion" => Need::Cluster(Monitor),
         "listShards" | "balancerStatus" | "balancerCollectionStatus" | "clusterStatus" => Need::Cluster(Monitor),

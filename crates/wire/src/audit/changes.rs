@@ -57,7 +57,9 @@ impl<'a> Change<'a> {
         let mut describe = || {
             match body.iter().flatten().next() {
                 Some((_, target @ RawBsonRef::String(_))) => _ = record.details.insert("target", shown(target)),
-                Some((_, target @ RawBsonRef::Document(_))) if record.event == "changeSettings" => {
+                Some((_, target @ RawBsonRef::Document(_)))
+                    if matches!(record.event, "changeSettings" | "setClusterParameter") =>
+                {
                     record.details.insert("target", whole(record.event, target)?);
                 }
                 _ => {}

@@ -24,8 +24,13 @@ pub(super) async fn change_settings(call: &mut Call<'_>) -> Result<()> {
     if changes.is_empty() {
         return Err(Error::new(Code::BadValue, "changeSettings needs a setting to change").into());
     }
+    store_settings(call, &changes).await
+}
+
+/// The values must have been checked.
+pub(super) async fn store_settings(call: &mut Call<'_>, changes: &[(&str, Option<i64>)]) -> Result<()> {
     let change = |directives: &mut Directives| {
-        for &(name, value) in &changes {
+        for &(name, value) in changes {
             directives.settings.remove(name);
             directives.settings.extend(value.map(|value| (name.to_owned(), value)));
         }
@@ -112,7 +117,7 @@ pub(super) async fn finalize_upgrade(call: &mut Call<'_>, operation: &mut Operat
     Ok(())
 }
 
-fn process<'a>(call: &Call<'a>) -> Result<&'a dyn Process, Error> {
+pub(super) fn process<'a>(call: &Call<'a>) -> Result<&'a dyn Process, Error> {
     call.connection.host.shared.process.as_deref().ok_or_else(|| Error::unsupported("this command in a simulator"))
 }
 

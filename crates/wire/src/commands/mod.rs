@@ -7,6 +7,7 @@ mod balancing;
 pub(crate) mod buckets;
 mod bulk_write;
 mod changes;
+mod cluster_parameters;
 mod cluster_status;
 mod collections;
 mod config;
@@ -166,6 +167,8 @@ commands! {
 
     "changeSettings": Other, admin, direct(control::change_settings);
     "listSettings": Other, admin, direct(control::list_settings);
+    "getClusterParameter": Other, admin, direct(cluster_parameters::get);
+    "setClusterParameter": Other, admin, direct(cluster_parameters::set);
     "rotateCertificates": Other, admin, direct(control::rotate_certificates);
     "shrinkGroup": Other, admin, direct(control::shrink_group);
     "stepDownPrimary": Other, admin, direct(control::step_down_primary);
