@@ -2,7 +2,11 @@
 
 use std::fmt;
 
+use bson::{Binary, RawDocument, Uuid, rawdoc};
 use serde::{Deserialize, Serialize};
+use waybill_document::Error;
+
+use crate::SessionId;
 
 /// Why a group has ended an open transaction, or refuses to vote for it. It is sent, but never stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,4 +107,17 @@ impl fmt::Display for AbortReason {
             Self::RangeMoved => "a range that it wrote to was moved to another group",
         })
     }
+}
+
+/// Adds to a write conflict the session whose transaction held the lock. It is for the router, and not for its client.
+pub fn with_holder(conflict: Error, holder: SessionId) -> Error {
+    conflict.with_details(rawdoc! { "holder": Binary::from_uuid(Uuid::from_bytes(holder.0)) })
+}
+
+/// Undoes `with_holder`.
+pub fn take_holder(conflict: &mut Error) -> Option<SessionId> {
+    let holder = RawDocument::from_bytes(conflict.details.as_deref()?).ok()?.get_binary("holder").ok()?;
+    let holder = holder.bytes.try_into().ok().map(SessionId);
+    conflict.details = None;
+    holder
 }

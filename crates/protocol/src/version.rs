@@ -56,6 +56,8 @@ impl VersionGate {
     pub const CLAIMING_WRITES: Self = Self(32);
     /// A group that has all five of a session's claim replicas may keep one row for them.
     pub const JOINT_CLAIM_ROWS: Self = Self(32);
+    /// A write conflict's details name the transaction that held the lock, which a router must not pass on.
+    pub const CONFLICT_HOLDERS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -110,6 +110,7 @@ pub(crate) struct Host {
     /// Absent unless the driver collects them.
     pub(crate) finished: RefCell<Option<Vec<Finished>>>,
     pub(crate) shape_scratch: RefCell<String>,
+    pub(crate) holders: crate::conflicts::Holders,
 }
 
 impl Service {
@@ -127,6 +128,7 @@ impl Frontend {
             has_worked: Cell::default(),
             finished: RefCell::default(),
             shape_scratch: RefCell::default(),
+            holders: Default::default(),
         };
         let queries = service.0.queries.add_table();
         Self { host: Rc::new(host), review: Review::default(), queries, connections: FxHashMap::default() }

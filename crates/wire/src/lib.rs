@@ -11,6 +11,7 @@ mod audit;
 mod call;
 mod commands;
 mod compression;
+mod conflicts;
 mod connection;
 mod default_time_limit;
 mod dispatch;

@@ -61,7 +61,10 @@ impl Operation {
             Ok(true) => Ok(()),
             Err(Fault::Failed(cause)) if is_transient(cause.code) => Err(cause),
             // It worked before, so an error means that something has changed: a hinted index may be gone.
-            Ok(false) | Err(_) => Err(conflict()),
+            Ok(false) | Err(_) => {
+                let message = format!("{} in {}", conflict().message, reading.route.entry().namespace);
+                Err(Cause::new(Code::WriteConflict, message))
+            }
         }
     }
 

@@ -7,10 +7,12 @@
 //! The exception is for a write outside a transaction that has long been losing its document to one holder after
 //! another.
 
-use waybill_document::Code;
-use waybill_protocol::{AbortReason, Attempt, CommitRequest, Instant, NodeMessage, Request, Stall, request};
+use waybill_document::{Code, Error};
+use waybill_protocol::{
+    AbortReason, Attempt, CommitRequest, Instant, NodeMessage, Request, Stall, VersionGate, request, with_holder,
+};
 
-use crate::base::halt::{Halt, fail};
+use crate::base::halt::Halt;
 use crate::base::wait::{LockKey, Ticket, Wait};
 use crate::env::Env;
 use crate::env::budget::KEYS_PER_ROW;
@@ -133,13 +135,20 @@ impl Scheduler {
             if for_a_read && txns.forgo_read_lock(attempt) {
                 return Some(Reviewed::GoesOn(task));
             }
+            let conflict = timed_out(env, txns, &key, attempt);
             txns.abort_open(env, log, self, attempt, AbortReason::LockTimeout);
-            return Some(Reviewed::Failed(
-                task,
-                fail(Code::WriteConflict, format!("Write conflict: {}", AbortReason::LockTimeout)),
-            ));
+            return Some(Reviewed::Failed(task, Halt::Fail(conflict.into())));
         }
         None
+    }
+}
+
+fn timed_out(env: &Env, txns: &Transactions, key: &LockKey, waiter: Attempt) -> Error {
+    let conflict = Error::new(Code::WriteConflict, format!("Write conflict: {}", AbortReason::LockTimeout));
+    let holder = txns.locks().holders(key).iter().filter(|&&it| it != waiter).find_map(|&it| txns.open().get(it));
+    match holder.filter(|_| VersionGate::CONFLICT_HOLDERS.is_open_at(env.config().required_format)) {
+        Some(holder) => with_holder(conflict, holder.id.session),
+        None => conflict,
     }
 }
 

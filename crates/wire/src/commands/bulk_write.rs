@@ -10,6 +10,7 @@ use super::variables;
 use super::writes::{affected, update_document, update_op};
 use crate::arguments::Arguments;
 use crate::call::{Call, writable};
+use crate::conflicts::name_collection;
 use crate::reply;
 use crate::writer::Writer;
 
@@ -65,6 +66,7 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     let (mut totals, mut results) = (Totals::default(), Vec::new());
     for (run, writes) in runs.into_iter().zip(bound) {
         let outcomes = operation.write(run.namespace, writes, ordered).await.map_err(|mut error| {
+            name_collection(&mut error.cause, run.namespace);
             // A driver would send the whole command again, and earlier runs have been applied.
             if run.start > 0 && error.advice == Advice::BackOff {
                 error.advice = Advice::None;

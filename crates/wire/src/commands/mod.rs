@@ -35,7 +35,7 @@ use waybill_router::{Operation, Result};
 
 pub(crate) use self::config::CONFIG_DATABASE;
 pub(crate) use self::handshake::application_name;
-pub(crate) use self::operations::post_long_operations;
+pub(crate) use self::operations::{long_operations, post_long_operations, stored_session};
 pub(crate) use self::sessions::confirm_rerun;
 use crate::call::Call;
 

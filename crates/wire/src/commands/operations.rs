@@ -145,7 +145,7 @@ pub(super) async fn sessions_listed_as(call: &Call<'_>, shown: &[SessionId]) -> 
     Ok(listed.filter_map(|it| stored_session(it)).collect())
 }
 
-fn stored_session(operation: &RawDocument) -> Option<SessionId> {
+pub(crate) fn stored_session(operation: &RawDocument) -> Option<SessionId> {
     session_under(operation, "storedSession").or_else(|| session_under(operation, "lsid"))
 }
 
@@ -153,9 +153,14 @@ fn session_under(document: &RawDocument, name: &str) -> Option<SessionId> {
     document.get_document(name).ok()?.get_binary("id").ok()?.bytes.try_into().ok().map(SessionId)
 }
 
+/// This router's commands and transactions that have been running for a while.
+pub(crate) fn long_operations(host: &Host, each_max: usize) -> Vec<RawDocumentBuf> {
+    local(host, Instant(host.worker.now().instant.0.saturating_sub(LONG)), each_max)
+}
+
 /// Returns whether the catalog may now hold a bulletin of this router's.
 pub(crate) async fn post_long_operations(host: &Host, had_posted: bool) -> bool {
-    let long = local(host, Instant(host.worker.now().instant.0.saturating_sub(LONG)), POSTED_MAX);
+    let long = long_operations(host, POSTED_MAX);
     if long.is_empty() && !had_posted {
         return false;
     }
