@@ -91,6 +91,11 @@ impl Stream {
         self.readable
     }
 
+    /// The other end has closed, though what it sent first may be still unread.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.closing
+    }
+
     /// Reads once, and offers all unused bytes to `consume`, which says how many of them it used. Gives how many
     /// came from the socket.
     pub(crate) fn receive(

@@ -189,7 +189,9 @@ impl Clients {
                 continue;
             }
             self.balance.note_request(client.requests.get_or_insert_default());
-            match client.receive(id, frontend, scratch) {
+            // A client that has given up must be seen to have gone before its command begins, and that takes a second read.
+            let reads = 1 + usize::from(client.stream.is_closing());
+            match (0..reads).try_for_each(|_| client.receive(id, frontend, scratch)) {
                 Ok(()) => {
                     self.burdens.note(id, client.unanswered_bytes, 0);
                     client.settle(id, &mut self.ready, &mut self.allowance);
