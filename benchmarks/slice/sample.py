@@ -45,7 +45,7 @@ class Sample:
         threads = {name: _thread_times(pid) for name, pid in watched.items()}
         at_s, idle_s, packets = time.monotonic(), _idle_times(), network.packets()
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            counters = dict(zip((process.name for process in processes), pool.map(_counters, processes), strict=True))
+            counters = dict(zip((process.name for process in processes), pool.map(counters_of, processes), strict=True))
         return Sample(at_s, packets, counters, threads, idle_s, _stolen_time())
 
 
@@ -89,7 +89,7 @@ class Interval:
         return loads
 
 
-def _counters(process: Process) -> dict[str, float]:
+def counters_of(process: Process) -> dict[str, float]:
     found: dict[str, float] = collections.defaultdict(float)
     for name, value in COUNTER.findall(DIRECT.open(f"{process.http}/metrics", timeout=30).read().decode()):
         found[name] += float(value)

@@ -9,6 +9,7 @@ from typing import Any
 
 import pymongo
 
+from benchmarks.slice.sample import counters_of
 from drills import staging
 from drills.cluster import Cluster
 from drills.overload.rig import Rig, Shape, errors, per_s, rigged, steps
@@ -79,12 +80,15 @@ def moves_share(options: argparse.Namespace, targets: Targets) -> Figures:
     """With one group full and round trips of 3 ms, moves must still be their 15% of what gets done."""
     with rigged(Shape(groups=3, narrow="primary", stolen=0.75, round_trip_ms=3), options) as rig:
         report = rig.run(options.clients, "--rate=0", f"--seconds={WARM_UP_S + 2 * options.seconds}")
+        read_again = sum(counters_of(router)["pages_read_again"] for router in rig.cluster.routers())
+    snapshots = report["operations"]["stock_snapshot"]
     writes, moves = (per_s(report, kind, WARM_UP_S) for kind in ("writes", "txns"))
     return {
         "writes_per_s": round(writes),
         "moves_share": targets.at_least("moves' share of writes", moves / writes, 0.14),
         **{key: report[key] for key in ("txn_p50_ms", "txn_p99_ms", "txn_retries")},
-        "snapshot_p50_ms": report["operations"]["stock_snapshot"]["p50_ms"],
+        "snapshot_p50_ms": snapshots["p50_ms"],
+        "pages_read_again_per_snapshot": round(read_again / snapshots["count"], 3),
         "errors": targets.at_most("errors beside a full group", report["failures"], 0),
     }
 
