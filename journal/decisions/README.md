@@ -86,6 +86,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Forming a cluster from one list of machines](forming-from-a-topology.md) | 2027-01-10 | current |
 | [Keeping drivers through a short cut, and through a rolling restart](drivers-through-cuts-and-restarts.md) | 2027-01-10 | current |
 | [Packing the ledger](packing-the-ledger.md) | 2027-01-10 | current |
+| [Refusals that drivers act on, and work that nobody waits for](refusals-and-time-limits.md) | 2027-01-10 | current |
 | [Thin LTO for release builds](thin-lto.md) | 2027-01-10 | current |
 
 ## Performance
@@ -265,5 +266,6 @@ The problem, the options that were tried, and why one was chosen.
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
 | [What a status costs a large cluster](cheap-statuses.md) | 2027-01-08 | current |
 | [Every retryable write claims its number](every-write-claims.md) | 2027-01-09 | current |
+| [A plain write is never sent back](plain-writes-keep-waiting.md) | 2027-01-10 | current |
 | [Reads that are never followed by a write take no lock](readers-that-never-write.md) | 2027-01-10 | current |
 | [Waiters give their connections back](full-pools.md) | 2027-01-10 | current |
