@@ -61,13 +61,11 @@ impl Operations {
             Ok(place) => return Ok(Some(place)),
             Err(cause) => cause,
         };
-        let advice = match (id, context.mode) {
+        let advice = match id {
             _ if cause.code != Code::IngressRequestRateLimitExceeded => Advice::None,
-            (Some(id), _) if Box::pin(self.abort_for_failure(id, context.time_limit)).await => Advice::RerunTransaction,
-            (Some(_), _) => Advice::HangUp,
-            // An earlier copy may have run.
-            (None, Mode::Retryable { .. }) => Advice::RepeatWrite,
-            (None, _) => Advice::BackOff,
+            Some(id) if Box::pin(self.abort_for_failure(id, context.time_limit)).await => Advice::RerunTransaction,
+            Some(_) => Advice::HangUp,
+            None => Advice::BackOff,
         };
         Err(Error { cause, advice })
     }

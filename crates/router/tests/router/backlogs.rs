@@ -245,7 +245,7 @@ fn after_ten_seconds_in_line_each_kind_of_command_is_told_what_it_may_do() {
     crowd.is_over.set(true);
     let errors = last.map(|it| cluster.finish(it).unwrap_err());
     assert!(errors.iter().all(|error| error.cause.code == Code::IngressRequestRateLimitExceeded), "{errors:?}");
-    assert_eq!(errors.map(|error| error.advice), [Advice::BackOff, Advice::RepeatWrite, Advice::RerunTransaction]);
+    assert_eq!(errors.map(|error| error.advice), [Advice::BackOff, Advice::BackOff, Advice::RerunTransaction]);
     assert_eq!(cluster.status(1, id(2)), waybill_router::Status::Aborted);
     cluster.pass_until(|_| excess.iter().chain(&ahead).all(Pending::is_done));
     assert_eq!(cluster.counts(), [0, 0, 0]);
