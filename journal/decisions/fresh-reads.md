@@ -59,3 +59,27 @@ within its first thousand seeds, but for `FreshAboveDecided`: seeds meet that to
 
 **What they missed.** Giving changes a time let a kept page ignore an entry that was committed beneath its own, and so a later write.
 [An independent check](../reviews/independent-check.md#a-second-check-of-the-work-for-the-full-peak) found that.
+
+## A group that answers late
+
+**Problem.** At full size a router read 330 pages a second again, and a snapshot took 5 s. A group took its time from what it had acknowledged when it came to *run* the read, and then from
+every decision that arrived while the read waited for a prepared write. So the longer it kept a read waiting, the likelier its page had a change that was later than all the other pages.
+
+**Chosen.** The time is fixed as the request reaches the shard, at the same bound that a transaction's freshness probe gets. That counts pre-commits, and no client hears of a commit before those. So a decision that comes
+later cannot be of a write that the read must see. `FreshAboveDecided` now switches off both.
+
+| Not built | Why |
+|---|---|
+| Working out from clocks that a change came after the read began | A frozen machine would make that wrong |
+| A probe beside the read | It comes on the same link, and so no sooner |
+| Noting the bound while a request is still in its socket | It is the only way to cover that wait too. The gate keeps it short instead |
+
+In the router's tests, a group that waits for a decision had the other two read again, and now neither. On real processes the gain is small, because most of the waiting was elsewhere. This is the overload drill's `moves_share`, with three runs of each `quick` build in turn:
+
+| Pages read again, for each snapshot | Without this change | With it |
+|---|--:|--:|
+| Before the gate, when a window held the request in its router | 0.86, 0.66, 0.97 | 0.73, 0.60, 0.81 |
+| With the gate's first version | 0.29, 0.19, 0.16 | 0.26, 0.18, 0.006 |
+
+We had guessed that the primary's backlog was where a read waited. Counted second by second with the gate, nearly all that is left comes in one or two seconds, soon after 10,000 clients start at once, with either build:
+15 to 141 pages without the change, and 126 to 249 with it. After that there are a few at most. We take that for the time in which the gate finds its size, while requests wait in the primary's sockets, but did not trace it.
