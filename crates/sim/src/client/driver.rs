@@ -33,6 +33,8 @@ pub(crate) struct Driver {
     operation_time: Option<Timestamp>,
     /// Those that were opened with a `maxTimeMS`, which their later batches may run out of.
     limited_cursors: BTreeSet<i64>,
+    /// The last number that was sent with one. A repeat of that batch is answered from its receipts, even those of running out of time.
+    limited_number: Option<(SessionId, i64)>,
 }
 
 /// A `$clusterTime`, after the time that it holds.
@@ -85,6 +87,7 @@ impl Driver {
             first_cluster_time: None,
             operation_time: None,
             limited_cursors: BTreeSet::new(),
+            limited_number: None,
         }
     }
 
@@ -137,6 +140,8 @@ impl Driver {
         {
             command.insert("maxTimeMS", self.dice.span(millis(1)..=most).as_millis() as i64);
         }
+        let number = command.get_i64("txnNumber").ok().map(|number| (self.session.session, number));
+        self.limited_number = number.filter(|_| command.contains_key("maxTimeMS")).or(self.limited_number);
         self.requests += 1;
         let request = frame::encode(self.requests, &command);
         let Some(reply) = self.port.call(self.router, request, self.lock_predictor.timeout).await else {
@@ -156,11 +161,12 @@ impl Driver {
         if command.contains_key("maxTimeMS") {
             self.limited_cursors.extend(body.get_document("cursor").and_then(|cursor| cursor.get_i64("id")));
         }
+        let was_stopped = number.is_some() && number == self.limited_number && body.contains_key("writeErrors");
         let reply = Reply(Some(body));
         let is_limited = command.get_i64("getMore").is_ok_and(|cursor| self.limited_cursors.contains(&cursor));
         ensure!(
             reply.is_expected(&command)
-                || is_limited && reply.error() == Some(Code::MaxTimeMSExpired)
+                || (is_limited || was_stopped) && reply.error() == Some(Code::MaxTimeMSExpired)
                 || self.lock_predictor.strays && reply.is_rebuke()
                 || self.lock_predictor.meets_reshaping && reply.was_overtaken(&command),
             Promise::SaneReply,

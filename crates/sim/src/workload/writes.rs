@@ -1,6 +1,6 @@
 //! Writes outside transactions.
 
-use bson::{Document, doc};
+use bson::{Bson, Document, doc};
 use waybill_document::Code;
 
 use super::reads::parse_row;
@@ -43,12 +43,27 @@ impl Client {
             batch.push((self.begin(unanswered(&write)), write));
         }
         let statements: Vec<_> = batch.iter().map(|(_, write)| write.update_statement()).collect();
-        let command = doc! {"update": Collection::Accounts.name(), "updates": statements, "ordered": self.driver.dice.chance(0.5)};
+        let is_ordered = self.driver.dice.chance(0.5);
+        let command = doc! {"update": Collection::Accounts.name(), "updates": statements, "ordered": is_ordered};
         let id = self.driver.next_id();
         let (reply, _) = self.driver.retryable_write(id, command).await?;
-        let Some(body) = reply.success() else { return Ok(()) };
+        let Some(body) = reply.0.as_ref().filter(|body| body.contains_key("n")) else { return Ok(()) };
+        let errors = Vec::from_iter(body.get_array("writeErrors").into_iter().flatten().filter_map(Bson::as_document));
+        if errors.iter().any(|error| error.get_i32("code").ok() != Some(Code::MaxTimeMSExpired.0)) {
+            return Ok(());
+        }
+        // Its time has run out, and the writes that it says were not made must never be.
+        for place in (0..batch.len()).rev() {
+            let mut failed = errors.iter().filter_map(|error| error.get_i32("index").ok());
+            if failed.any(|failed| failed == place as i32 || is_ordered && failed < place as i32) {
+                self.conclude(batch.remove(place).0, Outcome::Aborted);
+            }
+        }
         if body.get_i32("n").ok() != Some(batch.len() as i32) {
             return Err(violation!(Promise::SaneReply, "{batch:?} got {body}"));
+        }
+        if batch.is_empty() {
+            return Ok(());
         }
         let frontier = batch.iter().map(|(index, _)| Point::Commit(*index)).collect();
         for (index, write) in batch {
