@@ -25,7 +25,7 @@ With no write to send back there may be no probe, so the abort is one. Each figu
 | Abort after 0.2 s if the last probe was taken within 10 ms, or else 5 s; each probe or abort in vain doubles that | 104 |
 | **Abort after 0.2 s if the pool has filled again since any probe. Only an abort doubles that, and only if a connection is spare when its holder comes** | 1,837 |
 
-The second row was never committed. On a crowded machine Python took its connections too slowly for any probe to count, so the doublings turned a real deadlock into one of minutes.
+With the gate, on a quieter machine, the last row became 10,331. The second row was never committed. On a crowded machine Python took its connections too slowly for any probe to count, so the doublings turned a real deadlock into one of minutes.
 
 | | Sending back | Now |
 |---|--:|--:|

@@ -25,6 +25,8 @@
 //! Left out, and covered by tests on real processes: sockets, threads that run at the same instant, and RocksDB.
 
 mod agenda;
+#[cfg(test)]
+mod backlog;
 mod batch;
 mod busy_item;
 #[cfg(test)]
