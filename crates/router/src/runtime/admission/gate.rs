@@ -263,6 +263,7 @@ impl Gate {
             }
             return;
         }
+        let of_network = Load { pressure: of_network.pressure / *trial::NETWORK, ..of_network };
         let is_network = of_network.pressure > of_turns.pressure;
         let load = if is_network { of_network } else { of_turns };
         if load.pressure > 1.0 {

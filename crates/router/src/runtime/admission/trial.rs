@@ -16,6 +16,7 @@ switches!(
     RUSH = 192.0,
     BACKLOG_MS = 5.0,
     TRANSIT_MS = 8.0,
+    NETWORK = 2.0,
     FIXED = 0.0,
     PROBE = 0.0,
     RERUNS = 2.0,
