@@ -208,10 +208,7 @@ impl Operation {
             let mut answer = match call.unless_held_up().await {
                 Some(answer) => answer,
                 None => {
-                    if let Some((transaction, hotspot)) = suspect.filter(|_| !self.worker.is_troubled(group)) {
-                        transaction.suspect(hotspot, true);
-                        self.worker.lock_predictor().learn_from_wait(&transaction.watched_reads, route.entry().id);
-                    }
+                    suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, true));
                     self.place().inspect(|place| place.stand_aside());
                     rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await
                 }

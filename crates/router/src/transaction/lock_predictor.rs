@@ -178,15 +178,6 @@ impl LockPredictor {
         }
     }
 
-    /// A write that waits for a document which was read without its lock will lose it. Thousands may join that queue before the first does.
-    pub(crate) fn learn_from_wait(&self, reads: &WatchedReads, collection: CollectionId) {
-        for read in reads.0.iter().filter(|read| read.collection == collection && read.was_followed) {
-            if let Unwritten::Count(0..Locked::DOCUMENTS_MAX) = read.unwritten {
-                change(&self.counters[read.kind.counters].score, |old| SCORE_MAX.min(old + CONFLICT));
-            }
-        }
-    }
-
     fn lengthen_grace_if_late(&self, read: &WatchedRead) {
         if read.was_released {
             let grace_micros = &self.counters[read.kind.counters].grace_micros;

@@ -8,8 +8,12 @@ use std::time::Duration;
 use waybill_protocol::{Instant, Term};
 
 use super::lane::Load;
-use super::trial;
 
+/// Longer turns make larger batches, which cost less, but each step of a transaction waits for one.
+const TURN_TARGET: Duration = Duration::from_millis(6);
+const BACKLOG_TARGET: Duration = Duration::from_millis(5);
+/// A path may be slower than its base by this, or by its base if that is more.
+const TRANSIT_TARGET: Duration = Duration::from_millis(8);
 /// A thread with more time to spare than this is not full, however long its turns are.
 const BUSY: f64 = 0.95;
 const READINGS_MIN: u32 = 3;
@@ -17,10 +21,6 @@ const READINGS_MIN: u32 = 3;
 const READING_TIME_MAX: Duration = Duration::from_millis(50);
 /// A group that has given no reading for this long is taken to be idle.
 const MEMORY: Duration = Duration::from_millis(500);
-
-fn target(milliseconds: f64) -> Duration {
-    Duration::from_secs_f64(milliseconds / 1e3)
-}
 
 /// The turns of one thread since they were last judged.
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Turns {
     pub(super) fn judge(&mut self, span: Duration) -> (Load, Duration) {
         let Self { seconds, squares, earlier } = *self;
         let turn = Duration::from_secs_f64(if seconds > 0.0 { squares / seconds } else { 0.0 });
-        let (lateness, busy) = (turn.div_duration_f64(target(*trial::TURN_MS)), seconds / span.as_secs_f64());
+        let (lateness, busy) = (turn.div_duration_f64(TURN_TARGET), seconds / span.as_secs_f64());
         let pressure = if busy >= BUSY { lateness } else { lateness.min(busy) };
         *self = Self { earlier: pressure, ..Self::default() };
         (Load { pressure: pressure.min(earlier.max(1.0)), lag: 4 * turn }, turn)
@@ -90,13 +90,13 @@ impl Path {
     }
 
     pub(super) fn backlog_pressure(&self) -> f64 {
-        self.latest.0.backlog.div_duration_f64(target(*trial::BACKLOG_MS))
+        self.latest.0.backlog.div_duration_f64(BACKLOG_TARGET)
     }
 
     /// A request and its reply each wait for up to one `turn` of this thread, which is not the path's doing.
     pub(super) fn transit_pressure(&self, turn: Duration) -> f64 {
         let excess = self.latest.0.transit.saturating_sub(self.base.saturating_add(2 * turn));
-        excess.div_duration_f64(target(*trial::TRANSIT_MS).max(self.base))
+        excess.div_duration_f64(TRANSIT_TARGET.max(self.base))
     }
 
     pub(super) fn lag(&self) -> Duration {

@@ -11,7 +11,6 @@ use super::lane::{Lane, Load};
 use super::line::Line;
 use super::place::Place;
 use super::status::{Board, Bottleneck, LineStatus};
-use super::trial;
 use crate::runtime::links::Links;
 
 /// Limits are reviewed this often.
@@ -22,6 +21,11 @@ const PLACE_LIFETIME: Duration = Duration::from_millis(200);
 /// It is longer, since a rerun counts while it waits for its lock.
 const RERUN_LIFETIME: Duration = Duration::from_millis(500);
 
+/// A thread's lane is limited only once twice as many are in use.
+const THREAD_FLOOR: usize = 64;
+const ADMISSIONS_PER_TURN: usize = 192;
+/// A crowded network slows gradually, and carries more as it does. So it may be later than one path may, by this factor.
+const NETWORK_ALLOWANCE: f64 = 2.0;
 /// It is small because every thread of every router has as many.
 const GROUP_FLOOR: usize = 2;
 /// With fewer requests out to a group, this thread is not what slows them.
@@ -46,8 +50,6 @@ pub(in crate::runtime) struct Gate {
     admitted: usize,
     reviewed_at: Instant,
     has_posted_lines: bool,
-    /// For `trial::PROBE`: admissions since when, the last rate, and the direction of the last step.
-    probe: (usize, Instant, f64, f64),
 }
 
 /// The lane that a command needs besides its thread's.
@@ -69,7 +71,7 @@ impl Gate {
     pub(in crate::runtime) fn new(thread: u64, now: Instant) -> Self {
         Self {
             thread,
-            own: Lane::new(*trial::THREAD_FLOOR as usize, PLACE_LIFETIME),
+            own: Lane::new(THREAD_FLOOR, PLACE_LIFETIME),
             own_bottleneck: Bottleneck::Router,
             reserve: Lane::new(RESERVE, PLACE_LIFETIME).limited_to(RESERVE, now),
             lanes: BTreeMap::new(),
@@ -80,7 +82,6 @@ impl Gate {
             admitted: 0,
             reviewed_at: now,
             has_posted_lines: false,
-            probe: (0, now, 0.0, 0.8),
         }
     }
 
@@ -100,12 +101,7 @@ impl Gate {
         limited.min_by_key(rank).unwrap_or(if let [group] = *groups { Way::Group(group) } else { Way::Any })
     }
 
-    pub(super) fn way_for_rerun(&mut self, mut hotspot: Hotspot, now: Instant) -> Way {
-        if *trial::RERUNS == 0.0 {
-            return Way::Any;
-        } else if *trial::RERUNS == 1.0 {
-            hotspot = Hotspot { group: GroupId(0), document: 0 };
-        }
+    pub(super) fn way_for_rerun(&mut self, hotspot: Hotspot, now: Instant) -> Way {
         let new = || Lane::new(HOTSPOT_FLOOR, RERUN_LIFETIME).limited_to(HOTSPOT_FLOOR, now);
         self.lanes.entry(Way::Hotspot(hotspot)).or_insert_with(new);
         Way::Hotspot(hotspot)
@@ -181,7 +177,7 @@ impl Gate {
 
     /// A rush is spread over several turns, so that the delays which it causes are seen before all of it is in.
     fn has_own_room(&self) -> bool {
-        self.own.has_room() && self.admitted < *trial::RUSH as usize
+        self.own.has_room() && self.admitted < ADMISSIONS_PER_TURN
     }
 
     fn has_room(&self, way: Way) -> bool {
@@ -197,7 +193,6 @@ impl Gate {
         place.kind = kind;
         place.slots.push(self.own.take(now));
         self.admitted += 1;
-        self.probe.0 += 1;
         match (way, self.lanes.get_mut(&way).map(|lane| lane.take(now))) {
             (Way::Hotspot(_), slot) => place.rerun = slot,
             (_, slot) => place.slots.extend(slot),
@@ -211,22 +206,6 @@ impl Gate {
         self.paths.retain(|&group, path| links.serving_term(group) == Some(path.term()));
         self.paths.values_mut().for_each(|path| path.judge(now));
         let of_network = self.network_load(turn, links.group_count());
-        if *trial::TRACE > 0.0 && (self.own.limit().is_some() || !self.lanes.is_empty()) {
-            let lanes = self.lanes.iter().map(|(way, lane)| (way, lane.in_use(), lane.limit()));
-            let paths =
-                self.paths.values().map(|it| format!("{:.1}/{:.1}", it.backlog_pressure(), it.transit_pressure(turn)));
-            tracing::info!(
-                "GATE {} own {}/{:?} turn {turn:?} p {:.2} net {:.2} line {} lanes {:?} paths {:?}",
-                self.thread,
-                self.own.in_use(),
-                self.own.limit(),
-                of_turns.pressure,
-                of_network.pressure,
-                self.line.ways().map(|it| it.1).sum::<usize>(),
-                Vec::from_iter(lanes),
-                Vec::from_iter(paths),
-            );
-        }
         self.review_own_lane(of_turns, of_network, turn, now);
         self.review_groups(of_network, turn, now, links);
         for (&way, lane) in self.lanes.iter_mut().filter(|(way, _)| matches!(way, Way::Hotspot(_))) {
@@ -249,21 +228,7 @@ impl Gate {
     }
 
     fn review_own_lane(&mut self, of_turns: Load, of_network: Load, turn: Duration, now: Instant) {
-        if *trial::FIXED > 0.0 {
-            return self.own.impose(*trial::FIXED as usize, now);
-        } else if *trial::PROBE > 0.0 {
-            let (admitted, since, last_rate, step) = self.probe;
-            if now - since >= Duration::from_millis(200) {
-                let rate = admitted as f64 / (now - since).as_secs_f64();
-                let has_paid = if step > 1.0 { rate > 1.03 * last_rate } else { rate > 0.97 * last_rate };
-                let step = if has_paid { step } else { 1.0 / step };
-                let places = self.own.limit().unwrap_or(512) as f64 * if self.line.is_empty() { 1.0 } else { step };
-                self.own.impose(places as usize, now);
-                self.probe = (0, now, rate, step);
-            }
-            return;
-        }
-        let of_network = Load { pressure: of_network.pressure / *trial::NETWORK, ..of_network };
+        let of_network = Load { pressure: of_network.pressure / NETWORK_ALLOWANCE, ..of_network };
         let is_network = of_network.pressure > of_turns.pressure;
         let load = if is_network { of_network } else { of_turns };
         if load.pressure > 1.0 {
@@ -272,7 +237,7 @@ impl Gate {
                 return self.own.lift();
             }
             self.own_bottleneck = if is_network { Bottleneck::Network } else { Bottleneck::Router };
-            if self.own.limit().is_none() && self.own.in_use() >= 2 * *trial::THREAD_FLOOR as usize {
+            if self.own.limit().is_none() && self.own.in_use() >= 2 * THREAD_FLOOR {
                 self.own.impose(self.own.in_use(), now);
             }
         }

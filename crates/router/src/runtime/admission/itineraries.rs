@@ -26,6 +26,6 @@ impl Itineraries {
 
     pub(super) fn is_likely(&self, kind: u64, group: GroupId) -> bool {
         let latest = self.0.get(&kind).into_iter().flatten();
-        *super::trial::PREDICTS > 0.0 && latest.filter(|groups| groups.contains(&group)).nth(VISITS_MIN - 1).is_some()
+        latest.filter(|groups| groups.contains(&group)).nth(VISITS_MIN - 1).is_some()
     }
 }

@@ -22,7 +22,6 @@ mod lane;
 mod line;
 mod place;
 mod status;
-mod trial;
 
 pub(crate) use self::enter::{Entrant, Rerun};
 pub(super) use self::gate::Gate;

@@ -36,9 +36,7 @@ pub(super) struct Tally {
 impl Place {
     /// Its holder is waiting for a lock or an election, and so loads nothing. A rerun still counts against its document.
     pub(crate) fn stand_aside(&self) {
-        if *super::trial::LENDS > 0.0 {
-            self.slots.iter().for_each(|slot| slot.give_back());
-        }
+        self.slots.iter().for_each(|slot| slot.give_back());
     }
 
     pub(crate) fn end_in_commit(mut self) {
