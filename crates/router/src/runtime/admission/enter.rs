@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Instant, Timestamp};
+use waybill_protocol::{GroupId, Instant, Timestamp};
 
 use super::gate::{Hotspot, Way};
 use super::line::{Ticket, Waiter};
@@ -53,17 +53,35 @@ impl Runtime {
         groups: impl FnOnce() -> Groups,
     ) -> Result<Place, Cause> {
         let (gate, now) = (&self.local().gate, self.now().instant);
+        let mut named = Groups::new();
         let way = match entrant.rerun {
             Some(_) if self.any_troubled() => Way::Any,
             Some(rerun) => gate.borrow_mut().way_for_rerun(rerun.hotspot, now),
             None if gate.borrow().is_open() => Way::Any,
-            None => gate.borrow().way_to(&groups(), entrant.begins_transaction.then_some(entrant.kind)),
+            None => {
+                named = groups();
+                self.way_for(&entrant, &named)
+            }
         };
-        let place = gate.borrow_mut().try_enter(way, entrant.kind, now);
-        match place {
-            Some(place) => Ok(place),
-            None => rarely(|| self.stand_in_line(entrant, way, limit)).await,
+        if let Some(place) = gate.borrow_mut().try_enter(way, entrant.kind, now) {
+            return Ok(place);
         }
+        rarely(|| async {
+            self.process().gates.held.increment();
+            let place = self.stand_in_line(&entrant, way, now, limit.clone()).await?;
+            // A group that it may use can have filled while it waited, as happens in a rush.
+            let later = self.way_for(&entrant, &named);
+            if entrant.rerun.is_some() || gate.borrow().is_limited(way) || !gate.borrow().is_limited(later) {
+                return Ok(place);
+            }
+            drop(place);
+            self.stand_in_line(&entrant, later, now, limit).await
+        })
+        .await
+    }
+
+    fn way_for(&self, entrant: &Entrant, named: &[GroupId]) -> Way {
+        self.local().gate.borrow().way_to(named, entrant.begins_transaction.then_some(entrant.kind))
     }
 
     /// Teaches the gate where transactions go that begin as this place's did.
@@ -71,13 +89,23 @@ impl Runtime {
         self.local().gate.borrow_mut().itineraries.note(place.kind, groups);
     }
 
-    async fn stand_in_line(&self, entrant: Entrant, way: Way, limit: TimeLimit) -> Result<Place, Cause> {
-        let (gate, board, since) = (&self.local().gate, &self.process().gates, self.now().instant);
+    async fn stand_in_line(
+        &self,
+        entrant: &Entrant,
+        way: Way,
+        since: Instant,
+        limit: TimeLimit,
+    ) -> Result<Place, Cause> {
+        let (gate, board) = (&self.local().gate, &self.process().gates);
         let (admit, admitted) = oneshot::channel();
         let waiter = Waiter { tenant: entrant.tenant, kind: entrant.kind, since, admit };
         let ticket = gate.borrow_mut().line.join(way, entrant.rerun.map(|rerun| rerun.age), waiter);
-        let mut standing = Standing { worker: self, spot: (way, entrant.tenant, ticket), since, is_abandoned: true };
-        board.held.increment();
+        let mut standing = Standing {
+            worker: self,
+            spot: (way, entrant.tenant, ticket),
+            since: self.now().instant,
+            is_abandoned: true,
+        };
         let admitted = pin!(async { admitted.await.expect("a waiter is taken out of line only to be admitted") });
         let outcome = limit
             .apply(pin!(async {

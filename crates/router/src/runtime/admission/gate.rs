@@ -101,6 +101,10 @@ impl Gate {
         limited.min_by_key(rank).unwrap_or(if let [group] = *groups { Way::Group(group) } else { Way::Any })
     }
 
+    pub(super) fn is_limited(&self, way: Way) -> bool {
+        self.lanes.contains_key(&way)
+    }
+
     pub(super) fn way_for_rerun(&mut self, hotspot: Hotspot, now: Instant) -> Way {
         let new = || Lane::new(HOTSPOT_FLOOR, RERUN_LIFETIME).limited_to(HOTSPOT_FLOOR, now);
         self.lanes.entry(Way::Hotspot(hotspot)).or_insert_with(new);
@@ -234,7 +238,7 @@ impl Gate {
         if load.pressure > 1.0 {
             if is_network && self.own.has_cut_all_it_can(now) {
                 self.paths.values_mut().filter(|path| path.transit_pressure(turn) > 1.0).for_each(Path::accept_transit);
-                return self.own.lift();
+                return self.own.regrow();
             }
             self.own_bottleneck = if is_network { Bottleneck::Network } else { Bottleneck::Router };
             if self.own.limit().is_none() && self.own.in_use() >= 2 * THREAD_FLOOR {
@@ -259,7 +263,8 @@ impl Gate {
             let Some(lane) = self.lanes.get_mut(&way) else { continue };
             if of_transit > 1.0 && of_backlog <= 1.0 && lane.has_cut_all_it_can(now) {
                 path.accept_transit();
-                lane.lift();
+                lane.regrow();
+                continue;
             }
             lane.follow(load, self.line.has_waiter_for(way) && !lane.has_room(), now);
         }

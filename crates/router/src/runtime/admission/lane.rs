@@ -1,6 +1,6 @@
 //! A lane's places, and the rules for how many it has. journal/decisions/the-gate.md compares these rules with others.
 //!
-//! Invariant: a limit is never below its lane's floor, and no slot counts for longer than its lane's lifetime.
+//! Invariant: a limit is never below its lane's floor, and no slot counts for longer than its lane's lifetime, or twice its lag.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +14,8 @@ use super::place::{Slot, Tally};
 const GROW_AFTER: Duration = Duration::from_millis(50);
 /// A limit that nobody has waited for in this long is lifted.
 const LIFT_AFTER: Duration = Duration::from_secs(1);
+/// A queue that the lane itself had made would have drained by the time that it has been at its floor for this long, and for its lag.
+const FLOOR_TRIAL: Duration = Duration::from_millis(200);
 /// Below this pressure, a limit is far too low, and each step of its growth doubles the last.
 const SLACK: f64 = 0.5;
 const DOUBLINGS_MAX: u32 = 10;
@@ -34,6 +36,10 @@ struct Limit {
     changed: (Instant, usize),
     /// Until then, delays are those of work that was admitted before the last cut.
     next_cut: Instant,
+    /// It is that of the latest `Load`.
+    lag: Duration,
+    /// When a cut brought it to the floor, if it is there.
+    floored_at: Option<Instant>,
     /// How many steps of growth in a row have met slack.
     doublings: u32,
     /// When somebody last waited for it, or it was last cut.
@@ -62,11 +68,14 @@ impl Lane {
 
     pub(super) fn impose(&mut self, places: usize, now: Instant) {
         let places = self.floor.max(places as f64);
-        self.limit = Some(Limit { places, changed: (now, 0), next_cut: now, doublings: 0, needed_at: now });
+        let (lag, floored_at, doublings) = Default::default();
+        self.limit =
+            Some(Limit { places, changed: (now, 0), next_cut: now, lag, floored_at, doublings, needed_at: now });
     }
 
-    pub(super) fn lift(&mut self) {
-        self.limit = None;
+    /// Its cuts were in vain. It doubles from here and is not lifted, since a wrong verdict would then let the whole line in at once.
+    pub(super) fn regrow(&mut self) {
+        self.limit.iter_mut().for_each(|limit| (limit.doublings, limit.floored_at) = (DOUBLINGS_MAX, None));
     }
 
     pub(super) fn limit(&self) -> Option<usize> {
@@ -89,17 +98,17 @@ impl Lane {
     }
 
     /// An idle client, a long scan or a silent group thus keeps nobody out for long.
+    /// Work that is only queued behind a long delay must keep its slot, or costly commands would be let in faster than they end.
     pub(super) fn reclaim(&mut self, now: Instant) {
-        while let Some((_, slot)) =
-            self.slots.pop_front_if(|(at, slot)| !slot.is_counted() || now - *at >= self.lifetime)
-        {
+        let lifetime = self.limit.as_ref().map_or(self.lifetime, |limit| self.lifetime.max(2 * limit.lag));
+        while let Some((_, slot)) = self.slots.pop_front_if(|(at, slot)| !slot.is_counted() || now - *at >= lifetime) {
             slot.give_back();
         }
     }
 
     /// Whether it has had its fewest places for long enough that any queue of its making would have drained.
     pub(super) fn has_cut_all_it_can(&self, now: Instant) -> bool {
-        self.limit.as_ref().is_some_and(|limit| limit.places <= self.floor && now >= limit.next_cut)
+        self.limit.as_ref().is_some_and(|limit| limit.floored_at.is_some_and(|at| now - at >= FLOOR_TRIAL + limit.lag))
     }
 
     /// The limit is divided by the root of the pressure, and grows by half of its own root. Large limits thus lose more and gain less, in
@@ -109,6 +118,7 @@ impl Lane {
         if is_waited_for {
             limit.needed_at = now;
         }
+        limit.lag = load.lag;
         let (changed_at, taken) = limit.changed;
         let places = if load.pressure > 1.0 {
             if now < limit.next_cut {
@@ -127,6 +137,7 @@ impl Lane {
             return;
         };
         (limit.places, limit.changed) = (places.max(self.floor), (now, 0));
+        limit.floored_at = limit.floored_at.or(Some(now)).filter(|_| places <= self.floor);
     }
 
     /// This is for a document's lane. Each rerun that commits while others wait makes room for one more, and each that aborts takes an eighth of the room back.
@@ -184,6 +195,17 @@ mod tests {
         settle(&mut lanes, 100.0, 100.0);
         let [small, large] = lanes.map(|lane| lane.limit().unwrap());
         assert!(4 * large <= 5 * small, "{small} and {large}");
+    }
+
+    #[test]
+    fn behind_a_long_delay_slots_last_and_the_floor_is_tried_for_as_long() {
+        let (mut lane, at) = (lane(4), |seconds| Instant(Duration::from_secs(seconds)));
+        let _slots = [lane.take(at(0)), lane.take(at(0))];
+        lane.follow(Load { pressure: 100.0, lag: Duration::from_secs(2) }, true, at(0));
+        lane.reclaim(at(2));
+        assert!(!lane.has_room() && !lane.has_cut_all_it_can(at(2)));
+        lane.reclaim(at(4));
+        assert!(lane.has_room() && lane.has_cut_all_it_can(at(4)));
     }
 
     #[test]

@@ -11,7 +11,7 @@
 //! A healthy cluster limits no lane, and nobody waits. Otherwise each limit follows the delay that caused it, so that
 //! what has been admitted meets only short queues.
 //!
-//! Invariant: the line always moves. Every lane has a few places, and each place comes back after a fixed time, whatever its holder is
+//! Invariant: the line always moves. Every lane has a few places, and each place comes back after a bounded time, whatever its holder is
 //! waiting for. Only a command that holds nothing joins the line, so the gate is in no deadlock.
 
 mod delays;
