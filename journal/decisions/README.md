@@ -191,7 +191,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Threads and sockets](threads.md) | 2027-01-04 | current |
 | [Where the 8% went, and six ways to a cheaper write](fewer-wake-ups.md) | 2027-01-04 | current |
 | [A router's threads follow its load](threads-follow-the-load.md) | 2027-01-08 | current |
-| [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
+| [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | superseded in its routers by the gate |
 | [Boxing the rare variants of requests and replies](smaller-messages.md) | 2027-01-08 | current |
 | [Caching sessions under a backlog](sessions-under-a-backlog.md) | 2027-01-08 | current |
 | [Calling workers in only when turns are long: not yet shipped](workers-for-long-turns.md) | 2027-01-08 | current |

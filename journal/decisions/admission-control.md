@@ -1,6 +1,6 @@
 # Admission control in primaries and routers
 
-*2027-01-08 · speed · current*
+*2027-01-08 · speed · superseded in its routers by [the gate](the-gate.md)*
 
 **Problem.** A primary had eleven throttles, each added for one incident, and nothing said who gives way to whom. A router had none: in the trial at full size the routers filled first,
 and reruns fed the backlog. [Transactions already go first](overload.md) when the queue forms at a primary.

@@ -51,3 +51,5 @@ between 1.5 and 1.6 GiB, and the audits were clean.
 **A scare.** In the first of those runs throughput fell from 9,000 writes a second to 5,900, which looked like collapse. A
 control as long as the flood, with 512 clients, fell just as far, from 9,000 to 6,100; the flood after it went from 14,200 to
 6,700. So the fall is not the flood's doing. We take it to be flushes and compactions on that one core.
+
+[The gate](the-gate.md) has since replaced the shedding. The order of a primary's backlog is as above.
