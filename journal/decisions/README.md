@@ -199,6 +199,8 @@ The problem, the options that were tried, and why one was chosen.
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |
 | [Workers draft, and one thread decides](workers.md) | 2027-01-08 | current |
+| [In a cluster of one group, a write carries its claim](claiming-writes.md) | 2027-01-10 | current |
+| [Letting whatever nobody waits for ride](riders.md) | 2027-01-10 | current |
 | [One gate: work waits before it holds anything](the-gate.md) | 2027-01-10 | current |
 
 ## Storage
@@ -267,5 +269,6 @@ The problem, the options that were tried, and why one was chosen.
 | [What a status costs a large cluster](cheap-statuses.md) | 2027-01-08 | current |
 | [Every retryable write claims its number](every-write-claims.md) | 2027-01-09 | current |
 | [A plain write is never sent back](plain-writes-keep-waiting.md) | 2027-01-10 | current |
+| [Placing claim replicas by zone and by load](placing-claim-replicas.md) | 2027-01-10 | current |
 | [Reads that are never followed by a write take no lock](readers-that-never-write.md) | 2027-01-10 | current |
 | [Waiters give their connections back](full-pools.md) | 2027-01-10 | current |

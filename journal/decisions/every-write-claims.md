@@ -14,4 +14,4 @@ a false `aborted` after a loss, and sessions that could not write after one, whe
 **What stays.** Routers of format 30 reserve during a rolling upgrade, and their reservations outlive them. Claim replicas still store and carry those, and a loss still counts every number in one as used.
 So the old faults can show until the last such router has stopped, and its sessions have ended or passed their blocks.
 
-**Cost.** A retryable write takes two replicated rounds again. When reservations were added, they took the median write from 4.13 to 2.00 ms, and gave 17% more writes for each CPU-second. That is given back.
+**Cost.** A retryable write takes two replicated rounds again, [except in a cluster of one group](claiming-writes.md). When reservations were added, they took the median write from 4.13 to 2.00 ms, and gave 17% more writes for each CPU-second. That is given back.

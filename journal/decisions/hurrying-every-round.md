@@ -62,6 +62,6 @@ These are five groups through the Go driver, for 4 s, three times in turn, with 
 | Writes per CPU-second | 950, 1,014, 1,122 | 878, 841, 846 | 917, 866, 934* | 932, 904, 911 |
 
 **The simulator was right, so the rule stays:** on a network, hurrying takes a quarter off the median. All of that comes from not waiting. Sending only a queue's entries to both backups keeps it, and does 8% more writes per CPU-second.
-**That is the best of the four, but it has not shipped:** `539d8fdc` was ready too late for the release's last check. `a08e156c` has all four.
+**That is the best of the four.** `539d8fdc` was ready too late for that release, and it [has shipped since](riders.md). `a08e156c` has all four.
 
 The last column is cheaper still, but the busiest item was far slower in two of its three runs. Hurrying only under a light load was not built, since the gain that matters is at the peak.
