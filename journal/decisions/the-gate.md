@@ -69,3 +69,9 @@ A group that called a document contended once many open transactions had read it
 
 **Other items' p99** rose from 50 to 114 ms in `make drill NAME=overload`, when the busiest item was offered twice what it can pass. On the slice it rose from 33 to 175 ms, and to 135 without lanes for reruns.
 With the limits on load switched off, the drill gave 85 and 181 ms, so the gate is not the cause. That was not traced further.
+
+**Goodput** was to be 95% of the best. In that drill, with 3 s at each load, a full primary did 88 to 100% with 500 clients and 69% with 16,000, and a full router 82 to 85% with either.
+That is one run, on ten cores of a crowded machine, before a router's threads shared their links. We did not separate the cost of so many connections from that of the gate's short queues.
+
+In the same drill, moves were 16% of the writes beside a full group at 3 ms. Its burst left no backlog, but the peak that holds the p99 was under a third of capacity there, so that shows little.
+After the changes to the floor and to a rush, the hub with half a core did 2,479 writes a second with 0.009 reruns, on another machine than the table's.

@@ -36,3 +36,12 @@ A resync still copies at a fixed pace, and does not slow down for a group that i
 **Tests.** `crates/router/tests/router/backlogs.rs` counts what waits in the primary, and who passes whom.
 
 **Reopened,** 2027-01-09. On the release build of 481c09dc the script showed twice: beside other runs, and then alone. Alone, the group could serve 22,072 writes a second. 26 s after the burst it was serving 14,167 of the 14,788 sent, and owed 178,890. That was not traced.
+
+**With [the gate](../../decisions/the-gate.md),** 2027-01-10, the script passed four times of four, on a `quick` build and ten cores of a crowded machine. It stays open until ten runs in a row end owing under two seconds' writes.
+
+| Capacity, writes a second | Served in the burst | Seconds' writes owed at the end |
+|--:|--:|--:|
+| 9,317 (the first version) | 93% | 0.2 |
+| 10,797 | 75% | 2.3 |
+| 9,109 | 84% | 0.2 |
+| 9,516 | 83% | 2.1 |
