@@ -7,7 +7,7 @@
 
 **Method.** The slice's `router` part: one router of three threads at 3,500 writes a second, against sixty groups, on a quiet machine of 32 AMD EPYC cores, with `make quick`'s build.
 Variants took turns inside a running cluster, for 2 s each, in three clusters. Cells list all three. The measured round trips were 1.3 to 1.6 and 3.3 to 3.9 ms. No run had a failure or a wrong answer.
-The router's threads were 80 to 90% busy, so every time here is long. The commit "server: try connections that a router's threads share, and that hold messages" has all the variants and the script, and the next removes the losers.
+The router's threads were 80 to 90% busy, so every time here is long. The commit "server: try connections that a router's threads share, and that hold messages" has all the variants and the script, and the next removes the losers. The script was written before the slice's `prepare_namespace` moved, so mend that call to run it.
 
 ## Sharing, and who does the system calls
 
@@ -55,7 +55,7 @@ All of these share connections.
 | 50%, for transactions too | 14.2, 14.2, 14.2 | 35.1, 35.8, 34.0 | 6.4, 6.2, 6.2 | 11.0, 10.8, 10.9 | 57.6, 60.4, 57.3 | 11.5, 12.0, 11.5 |
 
 **Holding everything costs a move a third more time, to save two packets.** So what a transaction waits for leaves at once, and takes the rest along. Moves then get no slower as the hold grows, and at 3 ms they get quicker, as the nodes have less to do.
-Plain reads and updates pay instead: 15 to 18% at half a round trip.
+Plain reads and updates pay instead: 15 to 18% at half a round trip, and up to 40% in the slice's `groups` part.
 
 **A whole round trip saves two more packets, and is a setting, not the default.** Here a transaction's message ends most holds early. A load with no transactions would wait them out, and a read could take three round trips.
 No hold is over 4 ms, so two do not exceed the extra transit that the gate takes for a full network.
@@ -72,3 +72,23 @@ At 3 ms the nodes' CPU fell by 6%.
 ## The finer timer
 
 A timerfd ends holds on a grid of 250 µs. A node's loop also uses it for any deadline within 2 ms, and so for pacing entries.
+
+**For pacing it gained nothing that we could see,** and neither did entries at a fixed gap, which a prototype had found worth 1.2 ms. These are a move's median, in ms, at round trips of 1.1 to 1.4 ms.
+
+| | Five groups and twenty routers, with the busiest item | Two groups and one router, with even items |
+|---|--:|--:|
+| Epoll's millisecond | 25.0, 23.3, 22.9 | 21.9, 19.1, 23.6 |
+| The timer (ships) | 24.6, 24.1, 24.2 | 21.9, 18.4, 22.1 |
+| And an entry every 0.4 ms, to one secondary | 28.2, 27.8, 27.0 | 21.5, 21.5, 23.0 |
+| Every 0.7 ms | 28.9, 29.2, 27.5 | |
+| The timer, with holds of 50% | 28.5, 28.3, 28.2 | 18.8, 22.9, 18.4 |
+
+Both columns are weak. The first ran in this order each time, while the busiest item fell further behind, so later rows met a longer backlog; that was our mistake. The second had ten cores, of which the host stole up to 2.7.
+**So holds may slow moves in the slice's `groups` part, and that is not settled.** Its routers have five connections each to share a timer's wake-up, and holds cost them 15% more CPU there.
+The timer stays, since holds need it in the same loop. The fixed gap does not.
+
+## With riders
+
+The figures above are from before riders. With them, and holds of 50%, twelve groups and one router at a fifth of the load have connections as dense. They took 14.4 packets at 1 ms in both of two samples, and 11.5 and 12.5 at 3 ms.
+Members added 3.3 to 3.5 at 1 ms before riders, and were not counted at 3 ms. **That makes about 18 against a target of 19, and probably misses the target of 14 at 3 ms.** A hold of 100% saved two more before riders.
+The sixty groups have not been run with both, nor a load that is flat out, where a hold would cost throughput.

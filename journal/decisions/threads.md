@@ -57,6 +57,8 @@ fill one worker with 64 before using the next. Neither design was compared on mo
 
 ## Links
 
+A router's threads now [share their connections, which may hold messages](shared-links.md).
+
 TCP doubles its pauses while a peer is cut off, so after a 90 s partition it can stay silent for a long time. A link
 whose peer's kernel has been silent for 2.5 to 3 s is closed instead, and dialled afresh about once a second. The
 kernel does the watching (`TCP_USER_TIMEOUT` and keep-alives). Pings of our own would wake both ends of some 1,600
