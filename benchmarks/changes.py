@@ -92,7 +92,8 @@ def measure(uri: str, processes: list[dict[str, Any]], place: Path, span: tuple[
         costs = f"routers {routers:.1f}, primaries {primaries:.1f}, archivers {archivers:.1f}"
         print(f"{name}: {events / seconds:.0f} events/s in {seconds:.1f} s. CPU for each, in µs: {costs}", flush=True)
 
-    with MongoClient[Any](uri) as client:
+    # A cursor belongs to one router.
+    with MongoClient[Any](uri.split(",", maxsplit=1)[0]) as client:
         for lookup in ("default", "updateLookup"):
             before = used()
             events, size, seconds = replay(client, *span, fullDocument=lookup)

@@ -80,7 +80,9 @@ The problem, the options that were tried, and why one was chosen.
 | [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
 | [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
+| [A stream looks up its documents in batches](lookups-in-batches.md) | 2027-01-10 | current |
 | [An archive follows the ledgers](following-the-ledgers.md) | 2027-01-10 | current |
+| [An archive reads each group's changes apart](change-feeds.md) | 2027-01-10 | current |
 | [Connections that a router's threads share, and that hold messages](shared-links.md) | 2027-01-10 | current |
 | [Format 30 opens after a full stop, and format 31's gates go](stopped-upgrades.md) | 2027-01-10 | current |
 | [Forming a cluster from one list of machines](forming-from-a-topology.md) | 2027-01-10 | current |

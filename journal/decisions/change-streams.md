@@ -85,4 +85,4 @@ Add `WATCHED_SEEDS` to any of the simulator's seeds, and clients follow its stre
 Be a client. `holdChanges` gives a token; take the base at a later snapshot time; then watch the cluster from the token with `showExpandedEvents`, and leave out the events up to the base's time.
 Every event earlier than the time in a `postBatchResumeToken` has been sent, so that is where to cut a file. Store it, and then call `holdChanges` with it. Fold by `collectionUUID` and `documentKey`.
 Error 286 means a new base. A cluster's stream leaves out `admin`, `system.` collections, users and transactions' outcomes.
-An archiver that outgrows one cursor can [give each of several a slice of the time](restoring-at-scale.md).
+The archiver has since outgrown one cursor, and reads [a feed for each group](change-feeds.md). Lookups now go [in batches](lookups-in-batches.md).

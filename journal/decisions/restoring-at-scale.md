@@ -3,6 +3,7 @@
 *2027-01-08 · operations · current*
 
 [The first archive](continuous-backup.md) was restored by one process, which began its load afresh if it was interrupted, and renamed collections one by one in view of applications. One cursor fed it.
+The slices of time below have since given way to [a feed for each group](change-feeds.md).
 
 ## What was chosen
 
