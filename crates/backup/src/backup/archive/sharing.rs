@@ -17,8 +17,10 @@ use super::Archive;
 use super::events::Copied;
 use super::feeds::{FeedCopier, Span};
 
-/// Other machines get as long again as the lead's own share took, and this much more.
+/// Once the lead has copied its own share, other machines get this long, and time to copy as much again at this pace. How long
+/// the lead took is no guide, since it may have been waiting for a router that hung.
 const HELPERS_GRACE: Duration = Duration::from_secs(2);
+const HELPERS_BYTES_PER_S: f64 = 200e6;
 const SHARES_LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// A store may charge for each request.
 const PLANS_LOOK_PERIOD: Duration = Duration::from_millis(200);
@@ -74,9 +76,10 @@ impl Lead {
         let plan = Plan { id: Uuid::new().to_string(), span, shares };
         self.publish(archive, &plan)?;
 
-        let began = Instant::now();
         let mut copies = vec![self.copier.copy(archive, &plan.span, &plan.shares[0])?];
-        let (patience, mut awaited) = (2 * began.elapsed() + HELPERS_GRACE, Vec::new());
+        let bytes: u64 = copies[0].chunks.iter().map(|chunk| chunk.bytes).sum();
+        let until = Instant::now() + HELPERS_GRACE + Duration::from_secs_f64(bytes as f64 / HELPERS_BYTES_PER_S);
+        let mut awaited = Vec::new();
         for place in 1..machines {
             match archive.claim_share(&plan, place)? {
                 true => copies.push(self.copier.copy(archive, &plan.span, &plan.shares[place])?),
@@ -85,7 +88,7 @@ impl Lead {
         }
         let mut late = Vec::new();
         for place in awaited {
-            match await_share(archive, &plan, place, began + patience)? {
+            match await_share(archive, &plan, place, until)? {
                 Some(copied) => copies.push(copied),
                 None => {
                     eprintln!(
