@@ -16,7 +16,7 @@ Only the chosen designs were built. The others were rejected by reasoning, and h
 | Which feeds a segment needs | All that there have ever been, less those that had ended by the previous segment, which records them | Those that are listed now. A group can come and go within one segment |
 | Order | A restore sorts each partition by position. One document's events that do not fit in memory are divided by time | Merging chunks as they are read, which holds one for each group. Sorting in the archiver, which is the merge again |
 | How machines meet | In the store: a plan for each segment, and a claim for each share | In the catalog, which would add writes to it every few seconds. Each machine cutting its own segments, when a restore needs one time for the catalog and the outcomes |
-| A machine that is late | The first copies that share itself, after as long again as its own took and 2 s | Waiting, which lets any machine stop the archive. Always racing, which stores the events twice |
+| A machine that is late | The first copies that share itself, 2 s after its own, and 5 ms more for each MB of that | Waiting, which lets any machine stop the archive. Always racing, which stores the events twice |
 | A rolling upgrade | The old stream, until `finalize`. Earlier routers have no feeds, and earlier restores cannot sort | Stopping the archive meanwhile |
 
 No model was written. A claim only saves work: a segment lists one copy of each share of one immutable plan, and any two copies have the same events.
@@ -39,7 +39,7 @@ So feeds alone gained 16 to 39%, and four processes gave 2.5 times what one did.
 so these ten cores were the likely limit. Nothing was run on separate machines. Sixty groups on the same ten cores made too few events to time.
 
 The point-in-time drill, with `--machines 3 --reshape` at 2,000 writes a second, kills primaries, routers and the first archiver, pauses, doubles and kills the others, moves a range, adds a group and removes another.
-The last restorable second was at worst 5.9 s old in calm, 6.1 under kills, 6.8 while reshaping and 8.3 while routers hung. Both restores were exact.
+The last restorable second was at worst 5.7 s old in calm, 6.6 under kills, 7.6 while reshaping and 8.7 while routers hung. Both restores were exact.
 
 One archive was taken from 0.4.0 through a rolling upgrade, beside transactions that changed shard keys. It had no gap, and eight of its times equalled snapshot reads. Release 0.4.0 accepted the six from before `finalize`, and refused the others.
 
@@ -47,6 +47,9 @@ One archive was taken from 0.4.0 through a rolling upgrade, beside transactions 
 
 **The first version read each feed to its end before the next.** After a long absence, the last groups could then lose their oldest changes while the first were being read, where the stream had kept ahead of them all.
 Reading the code found that, and no test stages it. The feed that is furthest behind now goes next.
+
+**The drill passed once, and then failed with a lag of 15.6 s while routers hung.** The first machine gave the others as long again as its own share had taken, and that included 4 s of waiting for a router.
+Its logs were not kept, so the cause is inferred. Staged with relays, such a segment took 10.0 s, and 6.0 once the wait followed the share's size instead. The figures above are from the one run after that.
 
 **A first comparison showed a gain of nine times.** The old archiver had been given a new archive, taken its segment for damage, and spent five seconds on a new base.
 
