@@ -35,7 +35,7 @@ const (
 
 type Config struct {
 	command, dir, faultList, workloadList, faketime, password string
-	port, groupCount, routers, seconds, floor                 int
+	port, groupCount, routers, seconds, floor, crowd          int
 	seed                                                      uint64
 	settings                                                  []string
 	weak, sabotage, strict, ranged, late, five, keep          bool
@@ -113,6 +113,7 @@ func parseFlags(args []string) (c Config, err error) {
 	flags.BoolVar(&c.keep, "keep", false, "keep the directory and the history after a pass too")
 	flags.StringVar(&c.faketime, "faketime", "", "the path of libfaketimeMT.so.1: every clock is then wrong, and keeps jumping")
 	flags.DurationVar(&c.clockError, "clock-error", slices.Max(clockErrors), "with --faketime, the largest jump past the fastest clock; 0 leaves clocks to the faults")
+	flags.IntVar(&c.crowd, "crowd", 2400, "clients of the flood workload")
 	flags.IntVar(&c.floor, "min-ops", 50, "successes needed of each kind of operation")
 	flags.DurationVar(&c.recoveryLimit, "recovery-limit", 2*time.Minute, "time allowed to regain full health after a fault")
 	flags.DurationVar(&c.untouchedLimit, "untouched-limit", 3*time.Second, "longest gap in writes allowed to a group that a fault did not touch")
@@ -302,7 +303,7 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
 		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload(), r.splitWorkload(),
 		r.birthsWorkload("births"), r.twinsWorkload(), r.bulkyWorkload(), r.surviveWorkload(), r.batchesWorkload(), r.streamsWorkload(), r.reportsWorkload(), r.zonesWorkload(),
-		r.birthsWorkload("creates", "define", "indexes"), r.foldsWorkload(), r.archiveWorkload(), r.poolsWorkload()}
+		r.birthsWorkload("creates", "define", "indexes"), r.foldsWorkload(), r.archiveWorkload(), r.poolsWorkload(), r.floodWorkload(), r.numbersWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),
@@ -448,7 +449,7 @@ func (r *Run) recover(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-var counterLine = regexp.MustCompile(`(?m)^waybill_(backup_pages|kept_pages_served|reads_narrowed|snapshots_advanced)_total\S* (\S+)$`)
+var counterLine = regexp.MustCompile(`(?m)^waybill_(backup_pages|kept_pages_served|reads_narrowed|snapshots_advanced|gate_held|gate_refused|gate_dropped|connections_moved)_total\S* (\S+)$`)
 
 func (r *Run) noteCounters(status Status) {
 	sums, web := map[string]float64{}, http.Client{Timeout: time.Second}
