@@ -44,10 +44,9 @@ impl Driver<'_> {
 
     pub(crate) fn handle_timing(&self, from: NodeId, id: RequestId, held: Duration, backlog: Duration) {
         let (links, now) = (self.links(), self.0.now().instant);
-        if let Some(term) = links.serving_term(from.group).filter(|_| links.is_primary(from))
-            && let Some(out) = links.time_out(now, from.group, id)
-        {
-            self.0.local().gate.borrow_mut().note_timing(from.group, term, out.saturating_sub(held), backlog, now);
+        if let Some(term) = links.serving_term(from.group).filter(|_| links.is_primary(from)) {
+            let transit = links.time_out(now, from.group, id).map(|out| out.saturating_sub(held));
+            self.0.local().gate.borrow_mut().note_timing(from.group, term, transit, backlog, now);
         }
     }
 

@@ -42,10 +42,10 @@ pub(super) struct Path {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Reading {
+struct Reading {
     /// A request's round trip, less the time for which its primary had it.
-    pub(super) transit: Duration,
-    pub(super) backlog: Duration,
+    transit: Duration,
+    backlog: Duration,
 }
 
 impl Turns {
@@ -74,17 +74,23 @@ impl Path {
         self.term
     }
 
-    pub(super) fn note(&mut self, reading: Reading, now: Instant) {
-        self.base = self.base.min(reading.transit);
+    /// A request that has been sent again has no `transit`. Behind a long queue all have been, so their `backlog` must count.
+    pub(super) fn note(&mut self, transit: Option<Duration>, backlog: Duration, now: Instant) {
+        self.base = self.base.min(transit.unwrap_or(Duration::MAX));
+        let reading = Reading { transit: transit.unwrap_or(self.latest.0.transit), backlog };
         let (least, count, _) = self.pending.get_or_insert((reading, 0, now));
         *least = Reading { transit: least.transit.min(reading.transit), backlog: least.backlog.min(reading.backlog) };
         *count += 1;
     }
 
-    pub(super) fn judge(&mut self, now: Instant) {
+    /// A primary that has a queue and costly work replies seldom, so its queue is remembered while it `has_requests` of this thread's.
+    pub(super) fn judge(&mut self, now: Instant, has_requests: impl FnOnce() -> bool) {
         match self.pending.take_if(|(_, count, since)| *count >= READINGS_MIN || now - *since >= READING_TIME_MAX) {
             Some((least, ..)) => self.latest = (least, now),
-            None if now - self.latest.1 >= MEMORY => self.latest.0 = Reading::default(),
+            None if now - self.latest.1 >= MEMORY => {
+                let backlog = Some(self.latest.0.backlog).filter(|backlog| !backlog.is_zero() && has_requests());
+                self.latest = (Reading { transit: Duration::ZERO, backlog: backlog.unwrap_or_default() }, now);
+            }
             None => {}
         }
     }
@@ -106,5 +112,22 @@ impl Path {
     /// Holding work back has not shortened the transit, so the path itself has become longer.
     pub(super) fn accept_transit(&mut self) {
         self.base = self.base.max(self.latest.0.transit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_queue_counts_until_the_thread_has_no_request_in_it() {
+        let start = Instant::default();
+        let mut path = Path::new(Term::default(), start);
+        path.note(None, Duration::from_secs(2), start);
+        for (after, has_requests) in [(1, true), (2, true), (3, false)] {
+            path.judge(start + after * MEMORY, || has_requests);
+            assert_eq!(path.backlog_pressure() > 1.0, has_requests);
+            assert_eq!(path.transit_pressure(Duration::ZERO), 0.0);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_protocol::{GroupId, Instant, Term};
 
-use super::delays::{Path, Reading, Turns};
+use super::delays::{Path, Turns};
 use super::itineraries::Itineraries;
 use super::lane::{Lane, Load};
 use super::line::Line;
@@ -142,7 +142,7 @@ impl Gate {
         &mut self,
         group: GroupId,
         term: Term,
-        transit: Duration,
+        transit: Option<Duration>,
         backlog: Duration,
         now: Instant,
     ) {
@@ -150,7 +150,7 @@ impl Gate {
         if path.term() != term {
             *path = Path::new(term, now);
         }
-        path.note(Reading { transit, backlog }, now);
+        path.note(transit, backlog, now);
     }
 
     /// Comes before a turn's tasks run.
@@ -208,7 +208,7 @@ impl Gate {
         let (of_turns, turn) = self.turns.judge(now - std::mem::replace(&mut self.reviewed_at, now));
         // Without a primary, requests wait as any others do, where they can find that their routes are stale.
         self.paths.retain(|&group, path| links.serving_term(group) == Some(path.term()));
-        self.paths.values_mut().for_each(|path| path.judge(now));
+        self.paths.iter_mut().for_each(|(&group, path)| path.judge(now, || links.running_statements(group) > 0));
         let of_network = self.network_load(turn, links.group_count());
         self.review_own_lane(of_turns, of_network, turn, now);
         self.review_groups(of_network, turn, now, links);
