@@ -12,15 +12,17 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use waybill_document::trusted;
 use waybill_protocol::Timestamp;
 use waybill_router::{CostMeter, CursorId, ReplyMemory};
 
 use crate::access::Login;
 use crate::activity::{Activity, Tracker};
+use crate::commands::{self, Kind};
 use crate::dispatch::{self, Answer};
 use crate::drivers::Driver;
 use crate::finished::{Outcome, Running};
-use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
+use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed, Message};
 use crate::frontend::{ConnectionId, Effect, Host};
 use crate::leaving::Monitor;
 use crate::pinned::Pinned;
@@ -267,7 +269,8 @@ impl Connection {
         let bytes_max =
             if self.is_unauthenticated_client() { UNAUTHENTICATED_CLIENT_BYTES_MAX } else { MESSAGE_BYTES_MAX };
         let (mut envelope, message) = frame::decode(frame, bytes_max)?;
-        if envelope.wants_reply && self.inbox.borrow().closed {
+        // A commit or an abort frees locks, so it is worth running even though nobody waits for it.
+        if envelope.wants_reply && self.inbox.borrow().closed && !message.as_ref().is_ok_and(ends_transaction) {
             return Ok(());
         }
         self.owes_reply.set(envelope.wants_reply);
@@ -310,4 +313,9 @@ impl Inbox {
             reader.wake();
         }
     }
+}
+
+fn ends_transaction(message: &Message) -> bool {
+    let command = trusted(&message.body).iter().flatten().next().and_then(|(name, _)| commands::named(name.as_str()));
+    command.is_some_and(|command| command.kind == Kind::EndTransaction)
 }
