@@ -3,51 +3,7 @@
 Requests that had been sent again gave the gate no readings, so it opened as soon as the primary's queue was a second long.
 """
 
-import asyncio
-import statistics
-import struct
-import time
-from typing import Any
+from _cluster import run
+from _costly import cheap_writes_wait
 
-import bson
-from _cluster import Cluster, run
-
-CLIENTS = 700
-STEPS = 8000
-SECONDS = 20
-COSTLY = [{"$set": {"rank": {"$reduce": {"input": {"$range": [0, STEPS]}, "initialValue": "$_id", "in": {"$max": ["$$value", "$$this"]}}}}}]
-
-
-async def keep_updating(port: int, address: str, key: int, update: Any, delay_s: float, times: list[list[float]]) -> None:
-    """Notes when each command was sent, and then when it succeeded."""
-    await asyncio.sleep(delay_s)
-    reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(address, 0))
-    body = bson.encode({"update": "parcels", "updates": [{"q": {"_id": key}, "u": update}], "$db": "freight"})
-    while True:
-        times.append(span := [time.monotonic()])
-        while len(span) == 1:
-            writer.write(struct.pack("<iiiiIB", 21 + len(body), key, 0, 2013, 0, 0) + body)
-            (length,) = struct.unpack("<i", await reader.readexactly(4))
-            if bson.decode((await reader.readexactly(length - 4))[17:])["ok"]:
-                span.append(time.monotonic())
-
-
-async def crowd_and_bystander(port: int) -> list[float]:
-    """Gives the median wait of a costly write, and of a cheap one."""
-    costly: list[list[float]] = []
-    cheap: list[list[float]] = []
-    clients = [keep_updating(port, "127.0.0.1", key, COSTLY, 0, costly) for key in range(CLIENTS)]
-    clients.append(keep_updating(port, "127.0.0.2", CLIENTS, {"$inc": {"scans": 1}}, SECONDS / 2, cheap))
-    ended, _ = await asyncio.wait([asyncio.create_task(client) for client in clients], timeout=SECONDS)
-    [task.result() for task in ended]
-    return [statistics.median([*span, time.monotonic()][1] - span[0] for span in spans) for spans in (costly, cheap)]
-
-
-def finding() -> tuple[bool, str]:
-    with Cluster(groups=1) as cluster:
-        cluster.client().freight.parcels.insert_many({"_id": key} for key in range(CLIENTS + 1))
-        costly_s, cheap_s = asyncio.run(crowd_and_bystander(cluster.port))
-        return cheap_s > costly_s / 4, f"a cheap write waited {cheap_s:.2f} s, and a costly one {costly_s:.2f} s"
-
-
-run(finding)
+run(lambda: cheap_writes_wait(from_s=10, until_s=20))
