@@ -12,14 +12,15 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
-use bson::{RawArrayBuf, RawBinaryRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{Binary, RawArrayBuf, RawBinaryRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use waybill_catalog::GroupEntry;
 use waybill_document::field;
-use waybill_protocol::SessionId;
+use waybill_protocol::{GroupId, SessionId};
 
 use super::blocks::MergedBlocks;
 use super::chunks::{Chunk, ChunkWriter, each_in, sha256};
 use super::events::{shows_a_transaction, time_of};
-use super::layout::Archive;
+use super::layout::{Archive, Segment};
 use super::moment::RestorePoint;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions, hash_of};
 use crate::backup::file_writer::FileWriter;
@@ -103,22 +104,36 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
             certain_listings = [certain_listings[1], place];
         }
     }
-    for segment in &point.segments[certain_listings[0]..] {
-        each_in(archive, &segment.events, |event| add_event(&rest, event, point.time))?;
+    let latest = &point.segments[certain_listings[0]..];
+    let removed = removed_during(latest)?;
+    for segment in latest {
+        each_in(archive, &segment.events, |event| add_event(&rest, event, point.time, &removed))?;
     }
     let mut partitions = certain.finish()?.into_iter().chain(rest.finish()?);
     partitions.try_for_each(|it| it.each_piece(&mut |piece| write_piece(piece, point.time, file)))
 }
 
-fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp) -> Result<()> {
+/// The groups that were removed after the first of these segments.
+fn removed_during(segments: &[Segment]) -> Result<Vec<GroupId>> {
+    let [before, after] = [segments.first(), segments.last()]
+        .map(|segment| BTreeSet::from_iter(segment.into_iter().flat_map(|it| it.ended_feeds.iter().flatten())));
+    after.difference(&before).map(|name| Ok(GroupEntry::id_of(name)?)).collect()
+}
+
+/// The last commits of a `removed` group may be listed only under the names that the catalog keeps for it, so the event is added
+/// under those too.
+fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp, removed: &[GroupId]) -> Result<()> {
     let Ok(lsid) = event.get_document("lsid") else { return Ok(()) };
     let kind = match shows_a_transaction(event) {
         _ if time_of(event)? <= restored_time => RESTORED,
         true => COMMITTED_LATER,
         false => WRITTEN_LATER,
     };
-    let prefix = session_prefix(session_in(lsid, "id")?);
-    records.add(hash_of(prefix.as_bytes()), Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() }, lsid)
+    let (own, label) = (session_in(lsid, "id")?, Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() });
+    removed.iter().map(|&group| own.kept_for(group)).chain([own]).try_for_each(|session| {
+        let id = Binary { subtype: BinarySubtype::Generic, bytes: session.0.to_vec() };
+        records.add(hash_of(session_prefix(session).as_bytes()), label, &rawdoc! {"id": id})
+    })
 }
 
 fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Result<()> {
