@@ -859,6 +859,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
 | [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
 | [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
+| [An archive doubts the last writes of a removed group](sharding/bug-archive_doubts_the_last_writes_of_a_removed_group.md) | 2027-01-10 | fixed |
 
 ## Storage
 

@@ -22,6 +22,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of the fixes to vouching, restores, migration and the launcher](check-of-the-fixes-to-forgotten-collections.md) | 2027-01-09 | record |
+| [An independent check of feeds, packed ledgers, `cluster init` and the runbooks](review-feeds-packs-and-init.md) | 2027-01-10 | record |
 
 ## Indexes
 
