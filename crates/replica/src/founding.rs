@@ -6,26 +6,11 @@
 //! After a reboot, three lost disks look like three new ones. So whoever gives the word must first read the run, and only then
 //! find out elsewhere that the group has never been used. `model/founding.rs` checks that order.
 
-use serde::{Deserialize, Serialize};
 use waybill_protocol::Now;
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
-use crate::Replica;
 use crate::gate::{EMPTY, Gate};
-
-/// What a member's disk and mark show of its group's past.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum DiskState {
-    /// The disk is empty, and the machine knows of no earlier one.
-    Blank,
-    /// The disk is empty, but an earlier one has left its mark.
-    Emptied,
-    /// The member is founding its group, or has joined one, and holds no entry yet.
-    Forming,
-    /// The disk holds entries, or may have held some.
-    Used,
-}
+use crate::{DiskState, Replica};
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Names this run for `found`.

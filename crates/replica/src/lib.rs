@@ -45,7 +45,6 @@ mod sync;
 
 pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
-pub use founding::DiskState;
 pub use group_incarnation::GROUP_INCARNATION_KEY;
 pub use handover::RouterLinks;
 pub use membership::PAST_REPLACEMENT_PREFIX;
@@ -55,4 +54,4 @@ pub use progress::{Progress, Unit};
 pub use readable::Readable;
 pub use relay::{Relayed, Tunnel};
 pub use replica::{Fatal, Replica};
-pub use status::{Counters, ReplicaStatus, ResyncProgress, State};
+pub use status::{Counters, DiskState, ReplicaStatus, ResyncProgress, State};

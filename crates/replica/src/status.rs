@@ -120,6 +120,20 @@ pub struct Counters {
     pub messages_sent: u64,
 }
 
+/// What a member's disk and mark show of its group's past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    /// The disk is empty, and the machine knows of no earlier one.
+    Blank,
+    /// The disk is empty, but an earlier one has left its mark.
+    Emptied,
+    /// The member is founding its group, or has joined one, and holds no entry yet.
+    Forming,
+    /// The disk holds entries, or may have held some.
+    Used,
+}
+
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn status(&self) -> ReplicaStatus {
         let recovering = self.recovery_waits_for();
