@@ -14,6 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+import raw
 from harness import WAYBILL, Cluster, eventually, free_ports, shard
 from pymongo import MongoClient
 from pymongo.errors import ServerSelectionTimeoutError
@@ -114,10 +115,13 @@ def test_a_router_that_is_a_stranger_reads_nothing(cluster, db, foreign, has_for
         command = [WAYBILL, "router", "--cluster", cluster.name, "--catalog", ",".join(catalog)]
         command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
         command += [f"--set=secrets_dir={foreign / 'localhost'}"] * has_foreign_secrets
-        with subprocess.Popen(command, stderr=log) as stranger, MongoClient("127.0.0.1", port) as thief:
+        with subprocess.Popen(command, stderr=log) as stranger:
             try:
                 eventually(lambda: "cannot reach" in (tmp_path / "log").read_text(), "it is refused")
-                assert thief[db.name].command("find", "things", maxTimeMS=500, check=False)["code"] == 50
+                with raw.Connection(port) as thief:
+                    reply = thief.command(db.name, {"find": "things", "maxTimeMS": 500})
+                # The time runs out, unless the router has already found that it is cut off.
+                assert reply["codeName"] in ("MaxTimeMSExpired", "HostUnreachable") and "cursor" not in reply
             finally:
                 stranger.terminate()
 

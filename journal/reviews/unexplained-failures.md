@@ -43,3 +43,20 @@ The first three were staged on one core beside five busy loops, where all failed
 
 The last two remain. A backup cannot tell such a primary from one that is paused, which it must replace within seconds; and to name a request by the clock would fail any that happened to be running. They cost retries, and no data.
 The one election at a load of 80 [in the last round's check](checks-of-the-last-round.md) left no log. Either the misfire or such a silence would explain it, and we cannot say which.
+
+## Beside the work on shared links
+
+Each failed once at a load of over 60, and 35824320 shows the same weakness.
+
+- `test_a_router_that_is_a_stranger_reads_nothing` demanded that the stranger's read run out of time. A second after its start, that router finds itself cut off, and refuses sooner. The test was wrong, and now takes either refusal.
+- `test_ten_thousand_clients_are_served_at_once_in_little_memory` saw 223 MiB, against a limit of 200. The router usually grows by 110 MiB, of which 90 are the idle connections'. If it is stalled while the requests arrive,
+  it spreads them over all its threads, and nearly all are under way at once while it loads the collection's route. Pausing it shows that every time. **This is not fixed,** and the test is unchanged.
+
+  | Growth with the router paused, MiB, two runs each | Not paused | Paused |
+  |---|--:|--:|
+  | As it is | 109, 110 | 249, 215 |
+  | With the route loaded first | 118, 120 | 184, 190 |
+  | With at most 1,024 commands admitted in each thread | 111, 135 | 281, 263 |
+  | With a command's state allocated when it begins, and not kept by the connection | 64, 71 | 288, 265 |
+
+  We had guessed that a ceiling at the gate would do, but sixteen threads have room for the whole crowd. The last row saves 5 KB for each idle connection, and may be worth measuring for its speed. The cure is probably smaller state for a command, which is now about 20 KB.
