@@ -195,6 +195,7 @@ impl Operation {
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
         let suspect = self.transaction().and_then(|transaction| Some((transaction, hotspot_of(group, &request)?)));
         suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, false));
+        self.place().inspect(|place| place.note_group(group));
         let (guard, way_out) = (&self.loss_guard, WayOut::of(&request));
         let dispatch = Dispatch::new(self, route, group, &request);
         guard.before_first_send(dispatch).await?;

@@ -85,7 +85,9 @@ impl Runtime {
     }
 
     /// Teaches the gate where transactions go that begin as this place's did.
-    pub(crate) fn note_itinerary(&self, place: &Place, groups: Groups) {
+    /// Each shows its own first group at the gate. If that counted, a full group would hold up those that never leave another.
+    pub(crate) fn note_itinerary(&self, place: &Place, mut groups: Groups) {
+        groups.retain(|group| place.first_group.get() != Some(&*group));
         self.local().gate.borrow_mut().itineraries.note(place.kind, groups);
     }
 

@@ -2,11 +2,13 @@
 //!
 //! Invariant: each slot is counted until it is first given back, and never after.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use smallvec::SmallVec;
+use waybill_protocol::GroupId;
 
 /// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
 #[derive(Default)]
@@ -17,6 +19,8 @@ pub struct Place {
     pub(super) rerun: Option<Arc<Slot>>,
     /// It is that of the command which took the place.
     pub(super) kind: u64,
+    /// Its holder asked this one first.
+    pub(super) first_group: OnceCell<GroupId>,
 }
 
 /// One lane's part of a place.
@@ -34,6 +38,10 @@ pub(super) struct Tally {
 }
 
 impl Place {
+    pub(crate) fn note_group(&self, group: GroupId) {
+        self.first_group.get_or_init(|| group);
+    }
+
     /// Its holder is waiting for a lock or an election, and so loads nothing. A rerun still counts against its document.
     pub(crate) fn stand_aside(&self) {
         self.slots.iter().for_each(|slot| slot.give_back());
