@@ -166,8 +166,9 @@ fn a_copy_that_is_kept_up_from_a_change_stream_equals_the_database() {
 fn reads_on_backups_keep_the_promises() {
     let others = [RESHAPE_SEEDS, MEMBERSHIP_SEEDS, GREY_SEEDS, YARD_SEEDS, GLOBAL_INDEX_SEEDS, PIPELINE_SEEDS];
     let firsts = [0, COUNTER_SEEDS].into_iter().chain(others.map(|seeds| seeds.start));
-    // A backup refuses a page in only about one of these in ten, and in fewer of the others.
-    let more = (SECONDARY_SEEDS + RESHAPE_SEEDS.start..).skip(8).take(60);
+    // A backup refuses about one page in a thousand, and the pipelines' seeds read the most.
+    let more = [(RESHAPE_SEEDS, 60), (PIPELINE_SEEDS, 32)];
+    let more = more.into_iter().flat_map(|(seeds, count)| (SECONDARY_SEEDS + seeds.start..).skip(8).take(count));
     let batch = passing(firsts.flat_map(|first| (SECONDARY_SEEDS + first..).take(8)).chain(more));
     assert_reached(&batch, SECONDARY_PATHS.into_iter());
 }
