@@ -118,7 +118,10 @@ impl Gate {
         if self.has_own_room() && self.has_room(way) && !self.line.ways().any(is_behind) {
             return Some(self.issue(way, kind, now));
         }
-        (!is_rerun && self.reserve.has_room() && !self.line.has_waiter_of(kind)).then(|| {
+        // Commands that end at once would otherwise reuse the reserve without limit, and never form a line.
+        let has_reserve = self.reserve.has_room() && self.admitted < ADMISSIONS_PER_TURN + RESERVE;
+        (!is_rerun && has_reserve && !self.line.has_waiter_of(kind)).then(|| {
+            self.admitted += 1;
             let mut place = Place::default();
             place.slots.push(self.reserve.take(now));
             place.kind = kind;
