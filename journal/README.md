@@ -16,6 +16,8 @@ A page speaks of the day on which it was written, in [that day's words](words.md
 | [A fresh read in one round](decisions/fresh-reads.md) | Which time does a read take, if clocks cannot be trusted? |
 | [Reports on backups](decisions/reports-on-backups.md) | How can a backup answer, and never be stale? |
 | [Workers draft, and one thread decides](decisions/workers.md) | How does a primary use more than one core? |
+| [One gate](decisions/the-gate.md) | Where does work wait, so that a backlog cannot feed itself? |
+| [Shared links](decisions/shared-links.md), and [riders](decisions/riders.md) | How does a write take fewer packets, with no slower transaction? |
 | [Global indexes](decisions/global-indexes.md) | How does a query without the shard key avoid asking every group? |
 | [Moving ranges](decisions/moving-ranges.md) | How does data move without changing an answer? |
 | [Continuous backup](decisions/continuous-backup.md) | How is any second restored, with every transaction whole? |
@@ -23,7 +25,7 @@ A page speaks of the day on which it was written, in [that day's words](words.md
 | [The simulator](decisions/simulator.md) | How are rare orders of events found, and replayed? |
 | [Limits that were thought unavoidable](decisions/unavoidable.md) | Which limits are real, and which only looked so? |
 
-Then read [what the bugs had in common](what-the-bugs-had-in-common.md), and [the trial at full size](measurements/trial-at-full-size.md), which shows what still limits the speed.
+Then read [what the bugs had in common](what-the-bugs-had-in-common.md), and [where the time goes at full size](measurements/where-the-time-goes.md), which shows what still limits the speed.
 
 ## Everything
 
