@@ -34,3 +34,7 @@ With the gate, on a quieter machine, the last row became 10,331. The second row 
 | The `pools` workload for 40 s under eight kills: plain writes; transactions that append | 3,653; 2,181 | 2,997; 659 |
 
 The second row took 5.4 s until a probe on any of an address's connections counted, since a new pool's connections look like many pools.
+
+**A pool that is still growing.** The older script `batches_waiting_for_one_lock_stop_a_groups_other_writes` then failed: its holder was aborted, though 80 writes do not fill a pool of 100. The holder's connection had shared a session with no other,
+so it seemed to be a full pool of one, which had stood still for 5 s while the rest were still being opened. Those 5 s now count from the address's latest new connection, and come to ten at most.
+A holder that is idle for longer than that, behind eight of its own client's plain writes, is still aborted in a pool that has room.

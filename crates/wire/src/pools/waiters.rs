@@ -247,7 +247,9 @@ impl Pool {
         } else if queue.exhausted_at.is_some() || queue.probes > 0 || is_in_full_crowd {
             DEADLOCK_IF_LIKELY
         } else {
-            (crowd.waiters >= CROWD).then_some(DEADLOCK)?
+            // The holder's connection may seem to be a pool of its own, which stands still while the real one is growing.
+            let growing = (crowd.opened_at.max(still_since) - still_since).min(DEADLOCK);
+            (crowd.waiters >= CROWD).then_some(DEADLOCK + growing)?
         };
         (has_idle_transaction && now - still_since >= standstill * (1 << queue.aborts_in_vain)).then_some(())?;
         (queue.aborted_at, queue.watched, queue.survey) = (Some(now), now..now, None);
