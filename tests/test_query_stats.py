@@ -129,7 +129,7 @@ def test_the_slow_log_says_who_ran_what_and_how(client, pallets):
 
     line = eventually(logged, "it is logged")[0]
     wanted = {"plan": "COLLSCAN", "documents_examined": 1000, "groups": 3, "user": "admin@admin", "client": "127.0.0.1"}
-    assert (wanted | {"application": "reports"}).items() <= line.items() and "hush" not in str(line)
+    assert (wanted | {"application": "reports"}).items() <= line.items() and "hush" not in str(line), line
 
 
 def test_each_needs_its_privilege(cluster, db):

@@ -1,5 +1,7 @@
 # An independent check of the gate, refusals, shared links and riders
 
+*2027-01-10 · operations · record*
+
 The `promises` drill got two workloads, and [its list](../../drills/promises/PROMISES.md) six promises, P126 to P131. `flood` brings up to 2,400 clients
 without drivers, who set time limits, hang up and resend. `numbers` uses one number for a write and a transaction.
 

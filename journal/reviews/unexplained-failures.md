@@ -60,3 +60,6 @@ Each failed once at a load of over 60, and 35824320 shows the same weakness.
   | With a command's state allocated when it begins, and not kept by the connection | 64, 71 | 288, 265 |
 
   We had guessed that a ceiling at the gate would do, but sixteen threads have room for the whole crowd. The last row saves 5 KB for each idle connection, and may be worth measuring for its speed. The cure is probably smaller state for a command, which is now about 20 KB.
+
+`test_the_slow_log_says_who_ran_what_and_how` failed once in a whole run, at a load of 60 to 90: a count over three groups had not examined exactly 1,000 documents, and the failure did not say how many. **It is not explained.**
+We guess that one group was read again. The same count gave 1,000 in 150 tries on a quiet machine, and in 65 on two cores beside six busy loops. The test now prints the line.
