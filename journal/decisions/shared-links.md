@@ -84,7 +84,7 @@ A timerfd ends holds on a grid of 250 µs. A node's loop also uses it for any de
 | The timer, with holds of 50% | 28.5, 28.3, 28.2 | 18.8, 22.9, 18.4 |
 
 Both columns are weak. The first ran in this order each time, while the busiest item fell further behind, so later rows met a longer backlog; that was our mistake. The second had ten cores, of which the host stole up to 2.7.
-**So holds may slow moves in the slice's `groups` part, and that is not settled.** Its routers have five connections each to share a timer's wake-up, and holds cost them 15% more CPU there.
+**So holds seemed to slow moves in the slice's `groups` part; [later runs](../measurements/gate-links-and-riders-together.md) found that they do not slow the median.** Its routers have five connections each to share a timer's wake-up, and holds cost them 15% more CPU there.
 The timer stays, since holds need it in the same loop. The fixed gap does not.
 
 ## With riders

@@ -63,6 +63,8 @@ At a load that was kept up with, and 1 ms, a move's median was 35, 33 and 35 ms 
 
 ## What is not met
 
+[A later run on release builds](../measurements/gate-links-and-riders-together.md) has newer figures for all of these, and found 1.3 reruns for each move.
+
 **Moves that all read and then write one document,** with 10,000 clients, had 0.97 reruns each before. They now have 0.07 to 0.29, for a target of 0.02; p99 over p50 is 1.7 to 1.8. We take the rest to be a cold start:
 thousands read the document without its lock before any has written it. Holding first attempts back for a guessed document would make the same tenant's other moves wait too, so that was not built.
 A group that called a document contended once many open transactions had read it might cure this.
