@@ -91,6 +91,7 @@ struct Inbox {
     bytes: usize,
     paused: bool,
     closed: bool,
+    has_dropped: bool,
     reader: Option<Waker>,
 }
 
@@ -269,8 +270,7 @@ impl Connection {
         let bytes_max =
             if self.is_unauthenticated_client() { UNAUTHENTICATED_CLIENT_BYTES_MAX } else { MESSAGE_BYTES_MAX };
         let (mut envelope, message) = frame::decode(frame, bytes_max)?;
-        // A commit or an abort frees locks, so it is worth running even though nobody waits for it.
-        if envelope.wants_reply && self.inbox.borrow().closed && !message.as_ref().is_ok_and(ends_transaction) {
+        if self.inbox.borrow_mut().drops(envelope.wants_reply, || message.as_ref().is_ok_and(ends_transaction)) {
             return Ok(());
         }
         self.owes_reply.set(envelope.wants_reply);
@@ -308,6 +308,14 @@ impl Connection {
 }
 
 impl Inbox {
+    /// A commit or an abort frees locks, so it is worth running even though nobody waits for it.
+    /// It must not follow a dropped command, which may have been a part of its transaction.
+    fn drops(&mut self, wants_reply: bool, ends_transaction: impl FnOnce() -> bool) -> bool {
+        let is_dropped = self.closed && if ends_transaction() { self.has_dropped } else { wants_reply };
+        self.has_dropped |= is_dropped;
+        is_dropped
+    }
+
     fn wake(&mut self) {
         if let Some(reader) = self.reader.take() {
             reader.wake();
