@@ -84,3 +84,12 @@ The first effect is gone in either case, and [the guarantees](../../docs/guarant
 - **Three for transactions' claims.** It would save up to one packet. But the first statement would wait for the last of three, and an anchor that is late costs its commit a whole round.
 - **Pings that ride.** They are 0.4 packets, and every failure's detection is timed by them.
 - **A longer wait for the second secondary's batch.** Its 10 ms cost under 0.2 packets, and are what a commit loses when the first secondary stalls.
+
+## Decisions no longer wait
+
+The Java example failed once in a whole run of the tests. It is one client, which commits a move and at once begins another, with no retry, that increments one counter twice. That got a write conflict: "this transaction needs a document that others are incrementing".
+By our reading, the second went through the other router while the first's decision was still riding. So its first increment *followed* that prepared write and shared the counter, and its second met its own share. We did not reproduce it.
+The race is older, but it was one packet's flight wide, and riding made it 20 ms.
+
+The server now sets `lets_decisions_wait` to false, so a decision leaves at once, as a busy document's always did. Its reply still rides. Every count of packets above had it on, and the difference was not measured; it is at most about one.
+The simulator and the router's tests still run with it on. The cure that would let it back is for a transaction that meets its own share to wait for the document, or for an increment not to follow a write whose decision has yet to be asked for.

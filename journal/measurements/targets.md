@@ -3,6 +3,7 @@
 *2027-01-10 · performance · current*
 
 "Before" is 35824320, which had no work on speed since 6f5f76c9. The rows down to the crowded item's are from [release builds side by side](gate-links-and-riders-together.md), unless they link elsewhere.
+Decisions then waited for other traffic, which has since been [switched off](../decisions/riders.md#decisions-no-longer-wait), so expect up to one packet more.
 The other rows' pages give their methods, and most are single runs of a `quick` build on a crowded machine.
 
 | | Target | Now | Before |
