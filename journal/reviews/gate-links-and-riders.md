@@ -63,3 +63,44 @@ Those of `test_limits`, `test_router_threads`, `anchors`, `costs`, `cursors`, `l
 Two in `backlogs` are looser. Others may now be passed by a fifth of the crowd, where it was a tenth, and are timed only once the gate has settled. A lost primary's limit has 1.5 s to end, where it had 0.6.
 
 By reading, no hang was found at the gate: only a client's new read or write waits there, and every place lapses. Logins under `flood`, and wrong clocks, were not run.
+
+## A second check, on a quiet machine
+
+It ran a release build of 2b7c4135 on 32 quiet cores, with the data in memory as before. Each run was made once. **The three drills pass, unchanged**, so a lack of processors is the likely cause of their failures above.
+**Two runs of `flood` fail on time.** No run showed lost data or a wrong answer.
+
+| Drill | Highest load | Result | The main job |
+|---|--:|---|---|
+| `long-partition` | 16 | 10,809 operations rolled back, and a resync of 37 s that kept 99.4% of the throughput | 5,830 writes a second, a p99 of 19 ms, no failure |
+| `prepared-failover` | 12 | 3,003 prepared, the first write after 403 ms, and all settled after 489. The gap with a hot document was 2.7 s | 5,830, 49 ms, no failure |
+| `coordinator-loss` | 12 | All 10,000 had settled after 924 ms | 5,826, 14 ms, no failure |
+
+The recorded runs were repeated on new seeds, three or four at a time. The load reached 25 in 7204 to 7206, and 39 in the others.
+
+| Seed | As | Operations | Verdict |
+|---|---|--:|---|
+| 7201 | 7101 | 730,451 | Holds |
+| 7202 | 7102 | 133,740 | Holds |
+| 7203 | 7103 | 753,806 | Holds, but excused a number that was used twice ten times, over its two final reads |
+| 7204 | 7104 | 98,806 | **Fails** on time: g0 took no write for 3.8 s while g1 was filled, against a limit of 3. The cause was not found |
+| 7205 | 7105 | 88,520 | **Fails** on time: g0 took no probe for 23 s, and no transaction for 24, around a fault that killed the catalog |
+| 7206 | 7106 | 596,784 | Holds |
+| 7207 | 7107 | 239,698 | Holds |
+| 7208 | 7007, with 3 ms writes | 466,471 | Holds |
+
+In 7205 a wave filled g0 for 22 s. That fits the open find, but the stall is twice the longest seen before, and it was not traced. Neither history was kept, and no older build was run for comparison.
+
+### A second reading
+
+**41fa7005 could commit half of a transaction.** A client that sent a statement and its commit without waiting, and then hung up, had the statement dropped and the commit run. 0.4.0 committed nothing.
+The script is `commit_behind_a_dropped_statement_commits_half`. With the fix, "wire: run no commit behind a statement that was dropped", it passes, and so does 41fa7005's own.
+
+The rest was only read. No wrong answer, hang or leak was found in 0f29ce79, dadd7920, 6511f980, 9ab5770c, 7a104df3 or 11124c4c. 66e9ca22 only adds seeds.
+The stranger's router in `test_tls` must still give an error and no cursor, so that test is as strict about what can be read.
+
+- In 0f29ce79 a large or resent request repeats the last transit, and the least reading counts. So a path that often has such requests can hide that its network has slowed.
+- **The excuse in `numbers` is wider than the guarantee.** It is right for a router that is cut off. But it covers the whole of any fault that names several groups, even its first half second,
+  and even `late-router`, which takes no group away. The report does not say whether time or a fault excused those of 7203.
+- In `backlogs`, a fifth of the crowd follows from the redesign: the test now also times twenty reads of another tenant, and waiting behind the line would still fail it. It no longer covers the first rush, which is the open find.
+- **Nothing in the gate explains the 1.5 s** for a lost primary's limit, which ends within 10 ms of a new term. That is long enough for a resend, and for a limit that was kept to grow or lapse, so the test may pass without the rule that it names.
+  A trial with that rule removed, and a measurement of both tests, did not finish compiling in time. 4ad5deaa also gave a new test, of a path that becomes longer, 2 s in place of 0.6.
