@@ -37,4 +37,4 @@ The second row took 5.4 s until a probe on any of an address's connections count
 
 **A pool that is still growing.** The older script `batches_waiting_for_one_lock_stop_a_groups_other_writes` then failed: its holder was aborted, though 80 writes do not fill a pool of 100. The holder's connection had shared a session with no other,
 so it seemed to be a full pool of one, which had stood still for 5 s while the rest were still being opened. Those 5 s now count from the address's latest new connection, and come to ten at most.
-A holder that is idle for longer than that, behind eight of its own client's plain writes, is still aborted in a pool that has room.
+A holder that is idle for longer than that, behind eight of its own client's plain writes, was still aborted in a pool that has room. [It now gets 30 s](../bugs/transactions/bug-slow_holder_is_aborted_though_its_pool_has_room.md) if its client shows any sign of room.

@@ -22,7 +22,13 @@ impl Frontend {
         command: RawDocumentBuf,
         reply: impl FnOnce(Vec<u8>) + 'static,
     ) {
-        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, address, Member::new(0, address));
+        let connection = Connection::new(
+            self.host.clone(),
+            ConnectionId(0),
+            0,
+            address,
+            Member::new(0, address, self.host.worker.now().instant),
+        );
         connection.login.borrow_mut().account = caller;
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });

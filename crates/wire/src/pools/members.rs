@@ -5,6 +5,7 @@
 //!
 //! Invariant: each open connection is in exactly one pool, which its `Member::pool` names, and no pool is empty.
 
+use std::collections::hash_map::Values;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,6 +49,7 @@ pub(super) struct Pool {
 pub(crate) struct Member {
     pub(super) serial: u64,
     address: IpAddr,
+    pub(super) opened_at: Instant,
     pool: AtomicU64,
     is_busy: AtomicBool,
     /// When its latest command began or ended.
@@ -71,7 +73,7 @@ impl Default for Pools {
 
 impl Pools {
     pub(crate) fn open(&self, serial: u64, address: IpAddr, now: Instant) -> Arc<Member> {
-        let member = Member::new(serial, address);
+        let member = Member::new(serial, address, now);
         let pool = Pool { members: [(serial, member.clone())].into_iter().collect(), queue: Queue::default() };
         let mut machines = lock(&self.machines);
         let machine = machines.entry(address).or_default();
@@ -122,6 +124,13 @@ impl Pools {
         Some(act(pool, crowd, slots))
     }
 
+    /// `act` is given every pool at the connection's address, if there is any.
+    pub(super) fn with_address(&self, member: &Member, act: impl FnOnce(Values<'_, u64, Pool>, &mut Crowd)) {
+        if let Some(Machine { pools, crowd, .. }) = lock(&self.machines).get_mut(&member.address) {
+            act(pools.values(), crowd);
+        }
+    }
+
     /// The smaller pool joins the larger, so a connection is moved only a few times.
     fn merge(&self, member: &Member, other: u64) {
         let mut machines = lock(&self.machines);
@@ -141,12 +150,13 @@ impl Pools {
 
 impl Member {
     /// It is in no pool, and is never asked to give anything back, unless `Pools::open` made it.
-    pub(crate) fn new(serial: u64, address: IpAddr) -> Arc<Self> {
+    pub(crate) fn new(serial: u64, address: IpAddr, opened_at: Instant) -> Arc<Self> {
         let (is_busy, changed_at_micros, rest_micros, session, is_watched, backs_off, sender) = Default::default();
         let pool = serial.into();
         Arc::new(Self {
             serial,
             address,
+            opened_at,
             pool,
             is_busy,
             changed_at_micros,
@@ -173,6 +183,11 @@ impl Member {
     /// Whether it is running a command, and since when it has or has not been.
     pub(super) fn state(&self) -> (bool, Instant) {
         (self.is_busy.load(Relaxed), Instant(Duration::from_micros(self.changed_at_micros.load(Relaxed))))
+    }
+
+    /// A driver's monitors carry none.
+    pub(super) fn has_carried_session(&self) -> bool {
+        self.session.load(Relaxed) != 0
     }
 
     pub(super) fn last_rest(&self) -> Duration {

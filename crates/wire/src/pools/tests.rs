@@ -47,6 +47,24 @@ impl Clients {
         self.pools.move_waiter(member, self.places[connection], self.now);
     }
 
+    fn open(&mut self) -> usize {
+        self.members.push(self.pools.open(self.members.len() as u64 + 1, Ipv4Addr::LOCALHOST.into(), self.now));
+        self.places.push(None);
+        self.members.len() - 1
+    }
+
+    /// A new session's command is answered at once.
+    fn serve(&mut self, connection: usize) {
+        self.sessions += 1;
+        self.members[connection].set_busy(true, self.now);
+        self.pools.note_session(&self.members[connection], SessionId(self.sessions.to_le_bytes()), self.now);
+        self.members[connection].set_busy(false, self.now);
+    }
+
+    fn seconds_until_abort(&mut self) -> Option<u64> {
+        (1..=60).find(|_| self.review(1000).1)
+    }
+
     /// Every waiter looks, `millis` later. Returns those that give their connections back, and whether holders are aborted.
     fn review(&mut self, millis: u64) -> (Vec<usize>, bool) {
         self.now = self.now + Duration::from_millis(millis);
@@ -122,6 +140,35 @@ fn writes_that_cannot_be_sent_back_cost_the_holder_its_transaction() {
     let _holder = clients.idle_transaction(0);
     (0..12).for_each(|connection| clients.wait(connection, Some(LockWait::Write)));
     assert_eq!([clients.review(4900), clients.review(200)], [(vec![], false), (vec![], true)]);
+}
+
+#[test]
+fn a_holder_is_given_longer_if_a_connection_that_may_be_its_drivers_has_been_served() {
+    // The holder's pool comes first, and the pool whose connection is served comes last.
+    for (sizes, is_served_on_new, seconds) in [
+        (&[1, 4, 4, 3, 1][..], false, 29),
+        (&[1, 4, 4, 3], true, 29),
+        (&[12], true, 29),
+        (&[12, 1], false, 4),
+        (&[1, 4, 4, 3, 12], false, 4),
+    ] {
+        let mut clients = Clients::with_pools(sizes);
+        let _holder = clients.idle_transaction(0);
+        (0..12).for_each(|connection| clients.wait(connection, Some(LockWait::Write)));
+        clients.review(1000);
+        let served = if is_served_on_new { clients.open() } else { clients.members.len() - 1 };
+        clients.serve(served);
+        assert_eq!(clients.seconds_until_abort(), Some(seconds), "{sizes:?}");
+    }
+}
+
+#[test]
+fn a_monitor_is_no_sign_of_room() {
+    let mut clients = Clients::with_pools(&[1, 4, 4, 3]);
+    let (_holder, monitor) = (clients.idle_transaction(0), clients.open());
+    (0..12).for_each(|connection| clients.wait(connection, Some(LockWait::Write)));
+    clients.members[monitor].set_busy(true, clients.now);
+    assert_eq!(clients.seconds_until_abort(), Some(5));
 }
 
 #[test]

@@ -6,7 +6,8 @@
 //! waiters then get only three quarters of it. Otherwise that one rerun is the whole cost, and the next probe needs twice as long a standstill.
 //!
 //! If no waiter can be sent back, the pool's idle transactions are aborted. That is a probe too: it was in vain if the pool has a connection to
-//! spare when such a holder next comes.
+//! spare when such a holder next comes. A *fragment*, which is a pool of only a few connections, may be a part of any other at its address. So while
+//! one is being served, a pool that only seems full is given far longer.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -33,6 +34,10 @@ const GROWING_MAX: Duration = Duration::from_secs(1);
 const PROBES_WHILE_GROWING_MAX: u32 = 4;
 /// After this long with no waiter that can be sent back, the pool's idle transactions are aborted. While it is exhausted, `STANDSTILL` is enough.
 const DEADLOCK: Duration = Duration::from_secs(5);
+/// For a pool beside which a fragment has been served. That fragment may be another driver's, so the wait must still end.
+const DEADLOCK_IF_UNLIKELY: Duration = Duration::from_secs(30);
+/// An address may have thousands of connections, so its fragments are looked at no more often than this.
+const FRAGMENTS_SEEN_FOR: Duration = Duration::from_millis(100);
 /// For a pool that has been exhausted before, or that has filled again after a probe.
 const DEADLOCK_IF_LIKELY: Duration = Duration::from_millis(200);
 /// How soon a connection must be taken. It doubles with each probe in vain, for a client that is far away or slow.
@@ -95,6 +100,17 @@ pub(super) struct Crowd {
     /// Of pools without an idle transaction, since one was last found exhausted or nobody was waiting.
     probes: u32,
     next_probe: Instant,
+    fragments: Fragments,
+}
+
+/// A look at those connections of an address's fragments that have carried a session, and are not waiting for a lock.
+#[derive(Clone, Copy, Default)]
+struct Fragments {
+    at: Instant,
+    /// When one was last running a command.
+    served_at: Instant,
+    /// When the newest was opened.
+    opened_at: Instant,
 }
 
 /// A look at all of a pool's connections, which its waiters share.
@@ -125,6 +141,9 @@ impl Pools {
 
     /// The waiter has been waiting `since` then.
     pub(super) fn review(&self, member: &Member, place: Place, since: Instant, now: Instant) -> Verdict {
+        if place.wait == LockWait::Write && now - member.state().1 >= DEADLOCK {
+            self.with_address(member, |pools, crowd| crowd.fragments.refresh(pools, now));
+        }
         let verdict = self.with_pool(member, |pool, crowd, _| match place.wait {
             LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
             _ if pool.queue.places.last() != Some(&place) => None,
@@ -246,10 +265,13 @@ impl Pool {
             STANDSTILL
         } else if queue.exhausted_at.is_some() || queue.probes > 0 || is_in_full_crowd {
             DEADLOCK_IF_LIKELY
+        } else if crowd.waiters < CROWD {
+            return None;
+        } else if crowd.fragments.may_be_room_for(self.members.len(), still_since) {
+            DEADLOCK_IF_UNLIKELY
         } else {
             // The holder's connection may seem to be a pool of its own, which stands still while the real one is growing.
-            let growing = (crowd.opened_at.max(still_since) - still_since).min(DEADLOCK);
-            (crowd.waiters >= CROWD).then_some(DEADLOCK + growing)?
+            DEADLOCK + (crowd.opened_at.max(still_since) - still_since).min(DEADLOCK)
         };
         (has_idle_transaction && now - still_since >= standstill * (1 << queue.aborts_in_vain)).then_some(())?;
         (queue.aborted_at, queue.watched, queue.survey) = (Some(now), now..now, None);
@@ -267,6 +289,29 @@ impl Pool {
                 still_since.is_some() && self.members.values().any(|it| it.sender.has_idle_transaction());
             Survey { at: now, still_since, has_idle_transaction }
         }))
+    }
+}
+
+impl Fragments {
+    fn refresh<'a>(&mut self, pools: impl Iterator<Item = &'a Pool>, now: Instant) {
+        if now < self.at + FRAGMENTS_SEEN_FOR {
+            return;
+        }
+        *self = Self { at: now, ..Self::default() };
+        for Pool { members, queue } in pools.filter(|pool| pool.members.len() < CROWD) {
+            for member in
+                members.values().filter(|it| it.has_carried_session() && !queue.place_of.contains_key(&it.serial))
+            {
+                let (is_busy, since) = member.state();
+                self.served_at = self.served_at.max(if is_busy { now } else { since });
+                self.opened_at = self.opened_at.max(member.opened_at);
+            }
+        }
+    }
+
+    /// A large pool's old connections have all shared sessions, so only a new one can be its own. Any can be a fragment's.
+    fn may_be_room_for(&self, connections: usize, still_since: Instant) -> bool {
+        still_since < if connections < CROWD { self.served_at } else { self.opened_at }
     }
 }
 
