@@ -359,6 +359,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Writes that waited for one lock left other deadlocks unbroken](limits/bug-writes_waiting_for_one_lock_leave_other_deadlocks_unbroken.md) | 2027-01-09 | fixed |
 | [Writes that waited for one lock shut out large documents](limits/bug-writes_waiting_for_one_lock_shut_out_large_documents.md) | 2027-01-09 | fixed |
 | [`rolesInfo` froze a router and filled its memory](limits/bug-roles_info_freezes_a_router_and_fills_its_memory.md) | 2027-01-09 | fixed |
+| [A rare kind of command starves behind a crowd of its own address](limits/bug-rare_commands_starve_behind_a_crowd_of_their_own_address.md) | 2027-01-10 | fixed |
 
 ## Lost groups
 
@@ -958,6 +959,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
 | [A batch was sent back by each of its groups](transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | 2027-01-10 | fixed |
 | [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
+| [A slow holder is aborted though its driver's pool has room](transactions/bug-slow_holder_is_aborted_though_its_pool_has_room.md) | 2027-01-10 | fixed |
 | [A write in a full pool can use up its driver's retries](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | fixed |
 | [Queued transactions took the connection that their holder needed](transactions/bug-queued_transactions_take_the_connection_that_their_holder_needs.md) | 2027-01-10 | fixed |
 | [Transactions that only read took turns at a busy document](transactions/bug-transactions_that_only_read_take_turns_at_a_busy_document.md) | 2027-01-10 | fixed |

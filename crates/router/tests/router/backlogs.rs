@@ -67,8 +67,12 @@ impl Crowd {
 }
 
 async fn read(client: &Client, tenant: u8, site: i32) -> Result<()> {
+    read_as(client, tenant, "find", site).await
+}
+
+async fn read_as(client: &Client, tenant: u8, command: &str, site: i32) -> Result<()> {
     let filter = rawdoc! { "site": site, "_id": -1 };
-    let mut operation = client.admitted(tenant, "find", filter.clone()).await?;
+    let mut operation = client.admitted(tenant, command, filter.clone()).await?;
     operation.find(STOCK, find(filter), Batching::default()).await?;
     operation.succeed();
     Ok(())
@@ -126,9 +130,21 @@ fn other_groups_other_tenants_and_transactions_that_have_begun_pass_a_crowd() {
         let others = Vec::from_iter((0..20).map(|_| cluster.start(0, async |client| read(&client, 2, 0).await)));
         others.into_iter().for_each(|other| cluster.finish(other).unwrap());
     });
-    assert!(passed_by < CLIENTS / 5, "{passed_by} went first");
+    assert!(passed_by < CLIENTS / 10, "{passed_by} went first");
     crowd.disperse(&mut cluster);
     assert_eq!(cluster.counts(), [1, 1, 1]);
+}
+
+#[test]
+fn a_rare_kind_of_command_passes_a_crowd_of_its_own_tenant_even_after_it_has_found_the_reserve_in_use() {
+    let mut cluster = Cluster::with_stock();
+    let crowd = Crowd::settled(&mut cluster);
+    let count = async |client: Client| read_as(&client, CROWD, "count", 0).await;
+    let passed_by = crowd.served_during(|| {
+        Vec::from_iter((0..20).map(|_| cluster.start(0, count))).into_iter().for_each(|it| cluster.finish(it).unwrap());
+    });
+    assert!(passed_by < CLIENTS / 10, "{passed_by} went first");
+    crowd.disperse(&mut cluster);
 }
 
 #[test]
@@ -146,7 +162,8 @@ fn transactions_that_usually_go_on_to_a_full_group_wait_before_they_claim_or_loc
             client.worker.commit_transaction(id(session), None, None).await
         })
     };
-    let moves = Vec::from_iter((100..120).map(start));
+    // They are too many to be a rare kind.
+    let moves = Vec::from_iter((100..250).map(start));
     cluster.pass(100);
     let writes_to_g1 = cluster.requests.iter().filter(|it| matches!(it, (G1, Request::Write(_)))).count();
     let claimed = cluster.requests.iter().filter_map(|(_, request)| match request {
@@ -157,7 +174,7 @@ fn transactions_that_usually_go_on_to_a_full_group_wait_before_they_claim_or_loc
     assert_eq!((writes_to_g1, std::collections::BTreeSet::from_iter(claimed).len()), (4, 4));
     moves.into_iter().for_each(|it| cluster.finish(it).unwrap());
     crowd.disperse(&mut cluster);
-    assert_eq!(cluster.counts(), [28, 28, 0]);
+    assert_eq!(cluster.counts(), [158, 158, 0]);
 }
 
 #[test]
@@ -187,7 +204,8 @@ fn a_groups_limit_ends_with_its_primary() {
     let crowd = Crowd::settled(&mut cluster);
     crowd.is_over.set(true);
     cluster.elect_with_turns_of(G0, 10_000);
-    cluster.pass(1500);
+    // A limit that was kept would take 60 ms to grow as large as its line.
+    cluster.pass(30);
     assert!(crowd.clients.iter().all(Pending::is_done));
     assert_eq!(in_line(&cluster, Bottleneck::Group(G0)), 0);
 }
@@ -235,7 +253,8 @@ fn after_ten_seconds_in_line_each_kind_of_command_is_told_what_it_may_do() {
     let mut cluster = Cluster::with_stock();
     let crowd = Crowd::settled(&mut cluster);
     let excess = Vec::from_iter((0..40_000).map(|_| cluster.start(0, async |client| read(&client, CROWD, 0).await)));
-    let ahead = (10..20).map(|session| cluster.start(0, async move |client| visit(&client, session, &[0]).await));
+    // They use up the reserve, and are too many to be a rare kind.
+    let ahead = (10..3010).map(|session| cluster.start(0, async move |client| visit(&client, session, &[0]).await));
     let ahead = Vec::from_iter(ahead);
     let last = [
         cluster.start(0, async |client| write(&client, 0, add(0, 1)).await),
@@ -259,7 +278,7 @@ fn a_path_that_becomes_longer_is_soon_no_longer_taken_for_a_queue() {
     (0..20).for_each(|_| cluster.run(0, async |client| read(&client, CROWD, 1).await).unwrap());
     cluster.lags.insert(G1, Duration::from_millis(30));
     let crowd = Crowd::start(&mut cluster, 1);
-    cluster.pass(2000);
+    cluster.pass(1000);
     assert!(crowd.served_during(|| cluster.pass(100)) >= 2 * CLIENTS);
     assert_eq!(in_line(&cluster, Bottleneck::Group(G1)), 0);
     crowd.disperse(&mut cluster);

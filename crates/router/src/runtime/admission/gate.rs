@@ -31,7 +31,7 @@ const GROUP_FLOOR: usize = 2;
 /// With fewer requests out to a group, this thread is not what slows them.
 const SLOW_REQUESTS_MIN: usize = 8;
 const HOTSPOT_FLOOR: usize = 4;
-/// These places are for kinds of command that have nobody in line, so that a crowd does not hold up the few who are unlike it.
+/// These places are for kinds of command that have few or none in line, so that a crowd does not hold up the few who are unlike it.
 const RESERVE: usize = 4;
 
 pub(in crate::runtime) struct Gate {
@@ -118,15 +118,20 @@ impl Gate {
         if self.has_own_room() && self.has_room(way) && !self.line.ways().any(is_behind) {
             return Some(self.issue(way, kind, now));
         }
-        // Commands that end at once would otherwise reuse the reserve without limit, and never form a line.
-        let has_reserve = self.reserve.has_room() && self.admitted < ADMISSIONS_PER_TURN + RESERVE;
-        (!is_rerun && has_reserve && !self.line.has_waiter_of(kind)).then(|| {
-            self.admitted += 1;
-            let mut place = Place::default();
-            place.slots.push(self.reserve.take(now));
-            place.kind = kind;
-            place
-        })
+        (!is_rerun && self.has_reserve() && !self.line.has_waiter_of(kind)).then(|| self.issue_from_reserve(kind, now))
+    }
+
+    /// Commands that end at once must not reuse the reserve without limit, or they would never form a line.
+    fn has_reserve(&self) -> bool {
+        self.reserve.has_room() && self.admitted < ADMISSIONS_PER_TURN + RESERVE
+    }
+
+    fn issue_from_reserve(&mut self, kind: u64, now: Instant) -> Place {
+        self.admitted += 1;
+        let mut place = Place::default();
+        place.slots.push(self.reserve.take(now));
+        place.kind = kind;
+        place
     }
 
     pub(super) fn bottleneck(&self, way: Way) -> Bottleneck {
@@ -175,6 +180,12 @@ impl Gate {
             && let Some((way, waiter)) = self.line.pop(|way| self.lanes.get(&way).is_none_or(Lane::has_room))
         {
             _ = waiter.admit.send(self.issue(way, waiter.kind, now));
+        }
+        // A kind that had once found the reserve in use would otherwise always have a waiter, and so never get it again.
+        while self.has_reserve()
+            && let Some(waiter) = self.line.pop_rare()
+        {
+            _ = waiter.admit.send(self.issue_from_reserve(waiter.kind, now));
         }
     }
 

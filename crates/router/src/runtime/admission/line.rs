@@ -1,6 +1,7 @@
 //! The order in which waiting commands are admitted: reruns first, and then tenants in turn, each in its order of arrival.
 //!
-//! Invariant: a command is passed over only while its own lane has no room, or for a tenant that was served less recently than its own.
+//! Invariant: a command is passed over only while its own lane has no room, or for a tenant that was served less recently than its own,
+//! or for one of a rare kind, which takes no place of its lane's.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,8 @@ use crate::runtime::Tenant;
 
 /// A queue's wait is judged by so many of its tenants.
 const TENANTS_LOOKED_AT: usize = 8;
+/// A kind is rare while the line is at least this many times as long as its part of it.
+const RARE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -22,8 +25,9 @@ pub(super) struct Line {
     queues: BTreeMap<Way, Queue>,
     /// Only tenants with someone waiting are here.
     tenants: FxHashMap<Tenant, Share>,
-    /// How many commands of each kind are waiting.
-    kinds: FxHashMap<u64, usize>,
+    /// Only kinds with someone waiting are here. The one that has gone longest without `pop_rare` comes first.
+    kinds: LinkedHashMap<u64, Kind>,
+    len: usize,
     /// It counts arrivals and admissions.
     clock: u64,
 }
@@ -35,6 +39,9 @@ struct Queue {
     tenants: LinkedHashMap<Tenant, BTreeMap<Ticket, Waiter>>,
     len: usize,
 }
+
+/// One kind's waiters, with the reruns last.
+type Kind = BTreeMap<Ticket, (Way, Tenant)>;
 
 struct Share {
     waiting: usize,
@@ -81,10 +88,13 @@ impl Line {
     pub(super) fn join(&mut self, way: Way, age: Option<Timestamp>, waiter: Waiter) -> Ticket {
         self.clock += 1;
         self.tenants.entry(waiter.tenant).or_insert(Share { waiting: 0, served_at: self.clock }).waiting += 1;
-        *self.kinds.entry(waiter.kind).or_default() += 1;
         let (queue, ticket) = (self.queues.entry(way).or_default(), Ticket(age, self.clock));
-        queue.len += 1;
-        // `entry` would send the tenant to the back.
+        (queue.len, self.len) = (queue.len + 1, self.len + 1);
+        // `entry` would send the kind or the tenant to the back.
+        match self.kinds.get_mut(&waiter.kind) {
+            Some(kind) => _ = kind.insert(ticket, (way, waiter.tenant)),
+            None => _ = self.kinds.insert(waiter.kind, Kind::from([(ticket, (way, waiter.tenant))])),
+        }
         match queue.tenants.get_mut(&waiter.tenant) {
             Some(waiters) => _ = waiters.insert(ticket, waiter),
             None => _ = queue.tenants.insert(waiter.tenant, BTreeMap::from([(ticket, waiter)])),
@@ -106,6 +116,16 @@ impl Line {
         Some((way, self.leave(way, tenant, ticket)?))
     }
 
+    /// Takes out the oldest of a rare kind, whatever its way, unless that is a rerun. Such kinds take turns.
+    pub(super) fn pop_rare(&mut self) -> Option<Waiter> {
+        let rare = self.kinds.iter().filter(|(_, waiters)| RARE * waiters.len() <= self.len);
+        let (kind, (&ticket, &(way, tenant))) = rare
+            .filter_map(|(&kind, waiters)| Some((kind, waiters.first_key_value()?)))
+            .find(|(_, (Ticket(age, _), _))| age.is_none())?;
+        self.kinds.to_back(&kind);
+        self.leave(way, tenant, ticket)
+    }
+
     /// Does nothing if it has been taken out already.
     pub(super) fn leave(&mut self, way: Way, tenant: Tenant, ticket: Ticket) -> Option<Waiter> {
         const COUNTED: &str = "each waiter is counted";
@@ -118,9 +138,12 @@ impl Line {
         if is_last(&mut queue.len) {
             self.queues.remove(&way);
         }
-        if is_last(self.kinds.get_mut(&waiter.kind).expect(COUNTED)) {
+        let kind = self.kinds.get_mut(&waiter.kind).expect(COUNTED);
+        kind.remove(&ticket).expect(COUNTED);
+        if kind.is_empty() {
             self.kinds.remove(&waiter.kind);
         }
+        self.len -= 1;
         if is_last(&mut self.tenants.get_mut(&tenant).expect(COUNTED).waiting) {
             self.tenants.remove(&tenant);
         }
@@ -174,6 +197,16 @@ mod tests {
             }
         }
         assert_eq!(of_the_busy, Vec::from_iter(0..10));
+    }
+
+    #[test]
+    fn rare_kinds_take_turns_at_the_reserve_and_reruns_get_none_of_it() {
+        let mut line = Line::default();
+        (0..100).for_each(|_| _ = join(&mut line, Way::Any, 1, None, 0));
+        [1, 1, 1, 2, 2].into_iter().for_each(|kind| _ = join(&mut line, Way::Any, 1, None, kind));
+        join(&mut line, Way::Any, 1, Some(9), 3);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| line.pop_rare()).map(|it| it.kind)), [1, 2, 1, 2, 1]);
+        assert_eq!((drain(&mut line, |_| true).len(), line.len), (101, 0));
     }
 
     #[test]
