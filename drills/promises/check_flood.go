@@ -50,6 +50,21 @@ func checkFlood(ops []*Op, f *Findings) {
 	}
 }
 
+// A router lets a command wait for this long, which is longer than the calm between two waves.
+const lineLimit = 10 * time.Second
+
+// drained gives the time from which a group no longer counts as filled by the waves before this one.
+func drained(ops []*Op, group string, wave *Op) (at time.Duration) {
+	for _, earlier := range filter(ops, func(op *Op) bool { return op.Kind == "wave" && op.End <= wave.Start && slices.Contains(op.Groups, group) }) {
+		for _, op := range ops {
+			if op.Kind != "probe" && op.Start >= earlier.Start && op.Start < earlier.End {
+				at = max(at, min(op.End, earlier.End+lineLimit))
+			}
+		}
+	}
+	return at
+}
+
 // checkBystanders limits the gaps in a group's writes during each wave, unless that wave filled it, or a fault touched it or a router.
 func checkBystanders(ops, faults []*Op, limit time.Duration, f *Findings) {
 	acks := map[string][]time.Duration{}
@@ -72,7 +87,7 @@ func checkBystanders(ops, faults []*Op, limit time.Duration, f *Findings) {
 				continue
 			}
 			f.observe("flood/bystanders-judged")
-			if gap := longestGap(slices.Sorted(slices.Values(acks[group])), wave.Start, end); gap > limit {
+			if gap := longestGap(slices.Sorted(slices.Values(acks[group])), max(wave.Start, drained(ops, group, wave)), end); gap > limit {
 				f.violate("flood/bystander-stalled", "op %d, %s %v: %s took no write for %.1f s", wave.Index, wave.Status, wave.Groups, group, gap.Seconds())
 			}
 		}

@@ -45,21 +45,32 @@ func TestBystanders(t *testing.T) {
 		{"served", "", history(during("wave", 0, 5), during("probe", 0, 2, "g0"), during("probe", 2, 4, "g0"))},
 		{"held up", "bystander-stalled", history(during("wave", 0, 5, "g1"), during("kill", 1, 2, "g1"), during("probe", 0, 4, "g0"))},
 		{"its own group is full", "", history(during("wave", 0, 5, "g0"), during("probe", 0, 4, "g0"))},
+		{"it is still full", "", history(during("wave", 0, 5, "g0"), during("one", 4, 13), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
+		{"it has drained", "bystander-stalled", history(during("wave", 0, 5, "g0"), during("one", 4, 10), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
+		{"it drains too slowly", "bystander-stalled", history(during("wave", 0, 5, "g0"), during("one", 4, 19), during("wave", 9, 20), during("probe", 9, 19, "g0"))},
+		{"another is still full", "bystander-stalled", history(during("wave", 0, 5, "g1"), during("one", 4, 13), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
 		{"its own group is down", "", history(during("wave", 0, 5), during("kill", 1, 2, "g0"), during("probe", 0, 4, "g0"))},
 	})
 }
 
 func TestNumbers(t *testing.T) {
 	pair := func(kind string, o Outcome, took time.Duration) *Op {
-		return &Op{Kind: kind, Outcome: o, Key: 1, End: took}
+		return &Op{Kind: kind, Outcome: o, Key: 1, Server: "near", Start: time.Second, End: time.Second + took}
 	}
-	fault := func(kind string) *Op { return &Op{Kind: kind, Groups: []string{"g0"}, End: 2} }
+	struck := func(kind, router string, began time.Duration) []*Op {
+		fault := &Op{Kind: kind, Server: router, Groups: []string{"g0", "g1"}, Start: began, End: 2 * time.Second}
+		return history(fault, pair("write", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))
+	}
 	check := func(ops []*Op, f *Findings) {
 		checkNumbers(ops, filter(ops, func(op *Op) bool { return op.Groups != nil }), f)
 	}
 	verify(t, check, []example{
-		{"its router was cut off", "", history(fault("cut-router"), pair("write", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
-		{"one group was down", "used-twice", history(fault("kill-group"), pair("write", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
+		{"its router was cut off", "", struck("cut-router", "near", 1)},
+		{"its router had only just been cut off", "used-twice", struck("cut-router", "near", 700*time.Millisecond)},
+		{"another router was cut off", "used-twice", struck("cut-router", "far", 1)},
+		{"several groups were down", "", struck("storm", "", 1)},
+		{"routers were late", "used-twice", struck("late-router", "", 1)},
+		{"one group was down", "used-twice", struck("kill-group", "", 1)},
 		{"the write wins", "", history(pair("write", OK, 1), pair("txn", Unknown, 1), final(Doc{ID: 2}))},
 		{"both win", "used-twice", history(pair("write", OK, 1), pair("txn", Unknown, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
 		{"the claim replicas were silent", "", history(pair("write", OK, time.Second), pair("txn", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))},

@@ -39,20 +39,20 @@ func (r *Run) numbersWorkload() workload {
 			insert := func(key int64) bson.D {
 				return bson.D{{Key: "insert", Value: "numbers"}, {Key: "documents", Value: bson.A{Doc{ID: key}}}}
 			}
-			send := func(kind string, action func() error) {
+			send := func(kind string, via *bare, action func() error) {
 				c.do(ctx, kind, patience, func(_ context.Context, op *Op) error {
-					op.Key = pair
+					op.Key, op.Server = pair, via.host
 					return action()
 				})
 			}
 			write := func() {
-				send("write", func() error {
+				send("write", writeVia, func() error {
 					_, err := writeVia.call(database, append(insert(2*pair), bson.D{{Key: "lsid", Value: session}, {Key: "txnNumber", Value: number}}...))
 					return err
 				})
 			}
 			txn := func(number int64) {
-				send("txn", func() error {
+				send("txn", txnVia, func() error {
 					name := bson.D{{Key: "lsid", Value: session}, {Key: "txnNumber", Value: number}, {Key: "autocommit", Value: false}}
 					_, err := txnVia.call(database, slices.Concat(insert(2*pair+1), name, bson.D{{Key: "startTransaction", Value: true}}))
 					if err == nil {
@@ -82,14 +82,26 @@ func (r *Run) numbersWorkload() workload {
 	}
 }
 
-// checkNumbers wants no transaction to take effect beside a write that was acknowledged promptly, and nothing acknowledged to be missing.
-// A router does not wait for groups that it has already missed for half a second, so faults that take several from it excuse a write too.
-func checkNumbers(ops, faults []*Op, f *Findings) {
-	mayLackClaim := func(write *Op) bool {
-		return write.End-write.Start >= claimPatience || slices.ContainsFunc(faults, func(fault *Op) bool {
-			return fault.Start < write.End && fault.End > write.Start && (fault.Kind == "cut-router" || len(fault.Groups) > 1)
-		})
+// Each of these faults can take three of a session's claim replicas from every router.
+var wideFaults = []string{"kill-all", "reboot-all", "storm", "storm-cuts", "swap-group-kills"}
+
+// excuse says why the write may have gone ahead without its claim replicas, and is empty if it may not.
+// A router does not wait for groups that it has already missed for half a second.
+func excuse(write *Op, faults []*Op) string {
+	if write.End-write.Start >= claimPatience {
+		return "slow"
 	}
+	for _, fault := range faults {
+		hidesGroups := slices.Contains(wideFaults, fault.Kind) || fault.Kind == "cut-router" && fault.Server == write.Server
+		if hidesGroups && fault.Start+claimPatience <= write.End && fault.End > write.Start {
+			return fault.Kind
+		}
+	}
+	return ""
+}
+
+// checkNumbers wants no transaction to take effect beside an acknowledged write that has no excuse, and nothing acknowledged to be missing.
+func checkNumbers(ops, faults []*Op, f *Findings) {
 	for _, final := range finals(ops) {
 		docs := byID(final.Docs)
 		for _, op := range filter(ops, func(op *Op) bool { return op.Kind != "final" && op.Outcome == OK }) {
@@ -98,10 +110,10 @@ func checkNumbers(ops, faults []*Op, f *Findings) {
 			switch {
 			case op.Kind == "write" && !hasWrite || op.Kind == "txn" && !hasTxn:
 				f.violate("numbers/lost", "op %d, a %s, was acknowledged; final op %d lacks it", op.Index, op.Kind, final.Index)
-			case op.Kind == "write" && hasTxn && !mayLackClaim(op):
+			case op.Kind == "write" && hasTxn && excuse(op, faults) == "":
 				f.violate("numbers/used-twice", "op %d took %v, and the transaction of pair %d took effect too", op.Index, op.End-op.Start, op.Key)
 			case op.Kind == "write" && hasTxn:
-				f.observe("numbers/used-twice-without-claim-replicas")
+				f.observe("numbers/used-twice-excused-as-" + excuse(op, faults))
 			}
 		}
 	}
