@@ -43,7 +43,7 @@ pub use digest::Digest;
 pub use error::{Code, Error, Result};
 pub use expression::may_be_random;
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
-pub use filter::{Equalities, FieldDigest, Filter, FilterCache, KeptFilter};
+pub use filter::{Equalities, FieldChange, FieldDigest, Filter, FilterCache, KeptFilter};
 pub use index::{
     Candidate, Contents, Cover, FirstOfEach, IndexKeys, IndexSpec, KeyPattern, KeyRange, KeyVersion, Needs, Plan,
     Rings, Sample, TIME_INDEX, UNLISTED_INDEXES, Union, hinted_special, plan, plan_again, plan_for, stored_key,
@@ -67,6 +67,7 @@ pub use validate::{
     validate,
 };
 pub use validator::Validator;
+pub use value::fixed_point::{FIXED_POINT_RANGE, from_fixed_point, to_fixed_point};
 pub use value::{compare, field, first_field, nested_documents, show};
 pub use variables::{Variables, is_timed, timeless_clauses};
 pub use work::{Odometer, WORK_MAX, WorkMeter, bounded};

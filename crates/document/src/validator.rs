@@ -6,7 +6,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 
 use crate::{
-    Collation, Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted,
+    Collation, Error, FieldChange, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted,
     value::{Value, ValueBuf},
     work,
 };
@@ -112,6 +112,13 @@ impl Validator {
     pub fn accepts(&self, document: &RawDocument) -> Result<bool> {
         let filter = self.rule.compiled()?;
         crate::collation::sparing(usize::MAX, || work::bounded(|| Ok(filter.matches(document) == Ok(true))))
+    }
+
+    /// Whether it accepts whatever some increments can make of a document, provided that it accepts the result of each alone, and
+    /// the document with its counters at their least and at their most. So it must judge each of these fields apart from all others,
+    /// and leave no gap among a counter's values. It errs towards no.
+    pub fn is_settled_by_extremes(&self, changes: &[(&str, FieldChange)]) -> bool {
+        !self.may_name_now && self.rule.compiled().is_ok_and(|rule| rule.root.is_settled_by_extremes(changes))
     }
 
     /// Whether a write that puts `new` in place of `old` is within the rule.

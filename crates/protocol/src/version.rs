@@ -58,6 +58,8 @@ impl VersionGate {
     pub const JOINT_CLAIM_ROWS: Self = Self(32);
     /// A write conflict's details name the transaction that held the lock, which a router must not pass on.
     pub const CONFLICT_HOLDERS: Self = Self(32);
+    /// A shared increment may add decimals, be held to a validator, and show fields that no increment changes.
+    pub const WIDER_SHARES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -4,6 +4,7 @@
 //! applies to that whole answer, which is why `$ne` is "not `$eq`" and no test of its own.
 
 mod digest;
+mod extremes;
 mod hidden;
 mod kept;
 mod operators;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 
 pub use self::digest::{Equalities, FieldDigest};
+pub use self::extremes::FieldChange;
 pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Comparison, all, any};
+use super::{Comparison, FieldChange, all, any};
 use crate::{
     Error, Result, key, path,
     regex::Regex,
@@ -73,6 +73,37 @@ impl Schema {
 
     pub(super) fn accepts(&self, value: Value) -> Result<bool> {
         all(&self.0, |keyword| keyword.accepts(value))
+    }
+
+    /// This is for a whole document's schema; see `Validator::is_settled_by_extremes`.
+    pub(super) fn is_settled_by_extremes(&self, changes: &[(&str, FieldChange)]) -> bool {
+        let is_changed = |path: &str| changes.iter().any(|(name, _)| *name == path::split(path).0);
+        self.0.iter().all(|keyword| match keyword {
+            Keyword::Type(_) | Keyword::Items { .. } => true,
+            Keyword::Required(paths) => !paths.iter().any(|path| is_dotted(path) && is_changed(path)),
+            Keyword::Paths(paths) => !paths.iter().any(|(path, _)| is_changed(path)),
+            Keyword::AllOf(schemas) => schemas.iter().all(|schema| schema.is_settled_by_extremes(changes)),
+            Keyword::Properties { named, patterns, others } => {
+                changes.iter().filter(|(_, change)| *change == FieldChange::AddedTo).all(|(counter, _)| {
+                    let mut own = named.iter().filter(|(name, _)| name == counter).map(|(_, it)| it).peekable();
+                    let others = own.peek().is_none().then_some(others);
+                    own.chain(others).chain(patterns.iter().map(|(_, it)| it)).all(Self::accepts_every_sum)
+                })
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether it accepts a number with any of some amounts added, if it accepts the least and the greatest such sums, and
+    /// the number with each amount alone.
+    fn accepts_every_sum(&self) -> bool {
+        self.0.iter().all(|keyword| match keyword {
+            Keyword::AllOf(schemas) => schemas.iter().all(Self::accepts_every_sum),
+            Keyword::Enum(_) | Keyword::AnyOf(_) | Keyword::OneOf(_) | Keyword::Not(_) => false,
+            Keyword::Type(_) | Keyword::Bound(..) | Keyword::MultipleOf(_) => true,
+            Keyword::Length(..) | Keyword::Pattern(_) | Keyword::Items { .. } | Keyword::UniqueItems => true,
+            Keyword::Required(_) | Keyword::Properties { .. } | Keyword::Paths(_) | Keyword::Dependencies(_) => true,
+        })
     }
 
     /// For the values at a path through arrays. As in MongoDB, each keyword is content with any one that it is about.

@@ -204,6 +204,12 @@ impl Projection {
         (is_known && !self.keeps_others && !self.is_positional()).then(|| including(names))?
     }
 
+    /// The top-level fields that it shows all or part of, if it shows no others and computes nothing.
+    pub fn shown_fields(&self) -> Option<impl Iterator<Item = &str>> {
+        let shown = self.root.rules.iter().filter(|(_, rule)| !matches!(rule, Rule::Exclude));
+        (self.is_bare_inclusion() && !self.is_positional()).then(|| shown.map(|(name, _)| &**name))
+    }
+
     /// The only paths that it reads, if that can be told.
     pub fn needed_paths(&self) -> Option<Vec<String>> {
         let mut paths = Vec::new();

@@ -46,6 +46,8 @@ pub struct UpdateContext {
     pub timestamp: bson::Timestamp,
 }
 
+const SHOWN: &bson::raw::CStr = bson::cstr!("shown");
+
 impl Update {
     /// A field of a statement of `$merge`'s, which no client may give: the document that it inserts as an upsert.
     pub const SUPPLIED: &str = "$supplied";
@@ -85,6 +87,19 @@ impl Update {
                 meta_field: statement.get(Self::META_FIELD).str().map(MetaField::named),
             })
         })
+    }
+
+    /// Notes in a statement that its client is shown only these top-level fields of the document.
+    pub fn showing_only<'a>(statement: &RawDocument, names: impl Iterator<Item = &'a str>) -> RawDocumentBuf {
+        let mut statement = statement.to_owned();
+        statement.append(SHOWN, names.collect::<bson::RawArrayBuf>());
+        statement
+    }
+
+    /// Those fields, if the statement names them.
+    pub fn shown_fields(statement: &RawDocument) -> Option<impl Iterator<Item = &str>> {
+        let names = crate::field(statement, SHOWN.as_str())?.as_array()?;
+        Some(names.into_iter().flatten().filter_map(|name| name.as_str()))
     }
 
     /// As `parse`, under the collation of the filter that it will be applied with.

@@ -41,6 +41,24 @@ impl Decimal {
         Self::finite(integer < 0, integer.unsigned_abs(), 0)
     }
 
+    /// `units` must have at most 34 digits.
+    pub(super) fn from_units(units: i128, places: u32) -> Self {
+        Self::finite(units < 0, units.unsigned_abs(), -places.cast_signed())
+    }
+
+    /// Its value in units of that decimal place, if that is a whole number which fits.
+    pub(super) fn to_units(self, places: u32) -> Option<i128> {
+        let (coefficient, exponent) = self.parts()?;
+        let shift = if coefficient == 0 { 0 } else { exponent + places.cast_signed() };
+        let (coefficient, scale) = (coefficient.cast_signed(), 10i128.checked_pow(shift.unsigned_abs())?);
+        let magnitude = if shift >= 0 {
+            coefficient.checked_mul(scale)
+        } else {
+            (coefficient % scale == 0).then(|| coefficient / scale)
+        };
+        magnitude.map(|it| if self.is_negative() { -it } else { it })
+    }
+
     /// With exactly 15 digits, as MongoDB converts: all that a double is sure to have kept of the number it was
     /// written as.
     pub(crate) fn from_double(double: f64) -> Self {

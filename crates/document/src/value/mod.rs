@@ -6,6 +6,7 @@
 mod decimal;
 mod display;
 mod elements;
+pub(crate) mod fixed_point;
 mod kind;
 mod number;
 mod order;

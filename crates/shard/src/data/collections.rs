@@ -197,6 +197,10 @@ impl CollectionState {
         self.validator.as_deref().filter(|validator| validator.binds(is_bypassed))
     }
 
+    pub(crate) fn validator(&self) -> Option<&Arc<Validator>> {
+        self.validator.as_ref()
+    }
+
     /// Compiles the partial indexes' filters, and the validator if it is wanted. Each may take a whole budget, so this
     /// gives up once `meter` shows a step's work. The caller must then give way, and ask again.
     pub(crate) fn compile(&self, with_validator: bool, meter: &WorkMeter) -> bool {

@@ -3,6 +3,8 @@
 //! A statement such as `updateOne({_id, count: {$gte: 5}}, {$inc: {count: -5}})` tells its client only that it matched.
 //! If its guard holds whichever of the other pending increments commit, and theirs hold with it, then that answer is
 //! right in any order of commits, and no one need wait. This is O'Neil's escrow.
+//!
+//! Counters, amounts and bounds are all in fixed point, so integers and decimals are treated alike.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,8 +12,11 @@ use std::ops::RangeInclusive;
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waybill_document::{Error, Filter, Update, UpdateContext, field, trusted};
-use waybill_protocol::Document;
+use waybill_document::{
+    Error, FIXED_POINT_RANGE as ANY, FieldChange, Filter, Update, UpdateContext, Validator, field, from_fixed_point,
+    to_fixed_point, trusted,
+};
+use waybill_protocol::{Change, Document};
 
 /// With these limits, no run of increments can make a document too large: applying one must never fail.
 const STATEMENT_BYTES_MAX: usize = 4 << 10;
@@ -30,9 +35,9 @@ pub(crate) struct Increment {
 /// What an increment does with a top-level field. All the increments pending on a document must agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Role {
-    /// An integer that is added to, or held between bounds.
+    /// A number that is added to, or held between bounds.
     Counter,
-    /// Tested by a filter, so nobody may change it.
+    /// Tested by a filter, or shown to a client, so nobody may change it.
     Fixed,
     /// Overwritten, so nobody may test it.
     Assigned,
@@ -69,9 +74,44 @@ struct Total {
     ceilings: BTreeMap<i128, usize>,
 }
 
-const ANY: RangeInclusive<i128> = i64::MIN as i128..=i64::MAX as i128;
-
 impl Increment {
+    /// It may still be of some other kind; see `terms`. A client that is shown a whole document is shown its counters.
+    pub(crate) fn of(change: &Change) -> Option<Self> {
+        let Change::Update { target, update, image, .. } = change else { return None };
+        (image.is_none() || Update::shown_fields(trusted(update)).is_some())
+            .then(|| Self { filter: target.query.filter.clone(), update: update.clone() })
+    }
+
+    /// Whether a primary of format 31 would misread it.
+    pub(crate) fn is_wider_than_format_31(&self) -> bool {
+        let is_decimal = |(_, amount)| matches!(amount, RawBsonRef::Decimal128(_));
+        let guards = elements(trusted(&self.filter)).filter_map(|(name, it)| Some((name, it.as_document()?)));
+        Update::shown_fields(trusted(&self.update)).is_some()
+            || self.amounts().any(is_decimal)
+            || guards.filter(|(name, _)| self.adds_to(name)).any(|(_, guard)| elements(guard).any(is_decimal))
+    }
+
+    fn amounts(&self) -> impl Iterator<Item = (&str, RawBsonRef<'_>)> {
+        let operators =
+            field(trusted(&self.update), "u").and_then(|it| it.as_document()).into_iter().flat_map(elements);
+        operators.filter(|(operator, _)| *operator == "$inc").filter_map(|(_, it)| it.as_document()).flat_map(elements)
+    }
+
+    fn adds_to(&self, name: &str) -> bool {
+        self.amounts().any(|(counter, _)| counter == name)
+    }
+
+    /// Whether its client would be shown the same of either.
+    pub(crate) fn shows_alike(&self, one: &[u8], other: &[u8]) -> bool {
+        let mut shown = Update::shown_fields(trusted(&self.update)).into_iter().flatten();
+        shown.all(|name| field(trusted(one), name) == field(trusted(other), name))
+    }
+
+    /// Whether the validator accepts what it alone makes of the document.
+    pub(crate) fn is_valid_on(&self, body: &[u8], validator: &Validator) -> bool {
+        self.apply(body).and_then(|after| validator.accepts(trusted(&after))) == Ok(true)
+    }
+
     /// Adds its fields to `roles`. Returns nothing if the statement is of some other kind, or they clash.
     pub(crate) fn terms(&self, roles: &mut Roles) -> Option<Terms> {
         let statement = trusted(&self.update);
@@ -83,7 +123,7 @@ impl Increment {
             for (name, value) in elements(fields.as_document()?) {
                 match operator {
                     _ if name.contains(['.', '$']) => return None,
-                    "$inc" => terms.of(roles.cast(name, Role::Counter)?).added = integer(value)?,
+                    "$inc" => terms.of(roles.cast(name, Role::Counter)?).added = to_fixed_point(value)?,
                     "$set" => drop(roles.cast(name, Role::Assigned)?),
                     "$setOnInsert" => {}
                     // Not `$currentDate`: it would be applied after writes that read the clock later.
@@ -92,7 +132,8 @@ impl Increment {
             }
         }
         for (path, condition) in elements(trusted(&self.filter)) {
-            match bounds(condition).filter(|_| !path.contains('.')) {
+            // Format 31 took a field with a decimal bound to be fixed, and its records must be read as it read them.
+            match bounds(condition, || self.adds_to(path)).filter(|_| !path.contains('.')) {
                 _ if path.starts_with('$') => return None,
                 Some(allowed) => {
                     let term = terms.of(roles.cast(path, Role::Counter)?);
@@ -100,6 +141,9 @@ impl Increment {
                 }
                 None => drop(roles.cast(root(path), Role::Fixed)?),
             }
+        }
+        for name in Update::shown_fields(statement).into_iter().flatten() {
+            roles.cast(name, Role::Fixed)?;
         }
         // The client is told that the document was modified.
         terms.0.iter().any(|term| term.added != 0).then_some(terms)
@@ -143,11 +187,9 @@ impl Roles {
     pub(crate) fn all_hold(&self, body: &[u8], pending: &Totals, new: &Terms) -> bool {
         let none = Total::default();
         let holds = |counter: usize, name: &str| {
-            let Some(value) = field(trusted(body), name).and_then(integer) else { return false };
-            let total = pending.0.get(counter).unwrap_or(&none);
-            let new = new.0.iter().find(|term| term.counter == counter);
-            let added = new.map_or(0, |term| term.added);
-            let (least, most) = (value + total.least_added + added.min(0), value + total.most_added + added.max(0));
+            let Some(value) = field(trusted(body), name).and_then(to_fixed_point) else { return false };
+            let [least, most] = pending.extremes(counter, value, new);
+            let (total, new) = (pending.0.get(counter).unwrap_or(&none), new.get(counter));
             let mut floors = total.floors.keys().next_back().copied().into_iter().chain(new.map(Term::floor));
             let mut ceilings = total.ceilings.keys().next().copied().into_iter().chain(new.map(Term::ceiling));
             ANY.contains(&least)
@@ -155,8 +197,41 @@ impl Roles {
                 && floors.all(|floor| floor <= least)
                 && ceilings.all(|ceiling| most <= ceiling)
         };
-        let mut counters = self.0.iter().enumerate().filter(|(_, (_, role))| *role == Role::Counter);
-        body.len() <= DOCUMENT_BYTES_MAX && counters.all(|(counter, (name, _))| holds(counter, name))
+        body.len() <= DOCUMENT_BYTES_MAX && self.counters().all(|(counter, name)| holds(counter, name))
+    }
+
+    /// Whether the validator accepts the document whichever of these increments commit. Each must be `is_valid_on` it too.
+    pub(crate) fn all_valid(&self, body: &[u8], pending: &Totals, new: &Terms, validator: &Validator) -> bool {
+        let change = |role| if role == Role::Counter { FieldChange::AddedTo } else { FieldChange::Assigned };
+        let changing = self.0.iter().filter(|(_, role)| *role != Role::Fixed);
+        let changes: SmallVec<[_; 4]> = changing.map(|(name, role)| (name.as_str(), change(*role))).collect();
+        // A counter that would outgrow its type has no such extreme, since the rule may be about its type.
+        let at_extreme = |side: usize| {
+            let mut extreme = RawDocumentBuf::new();
+            for (name, value) in trusted(body).iter().map_while(Result::ok) {
+                match self.counters().find(|(_, counter)| *counter == name.as_str()) {
+                    Some((counter, _)) => {
+                        let units = pending.extremes(counter, to_fixed_point(value)?, new)[side];
+                        extreme.append(name, from_fixed_point(units, value)?);
+                    }
+                    None => extreme.append(name, value),
+                }
+            }
+            Some(extreme)
+        };
+        validator.is_settled_by_extremes(&changes)
+            && (0..2).all(|side| at_extreme(side).is_some_and(|it| validator.accepts(&it) == Ok(true)))
+    }
+
+    pub(crate) fn keep_their_types(&self, before: &[u8], after: &[u8]) -> bool {
+        let type_in = |body, name| field(trusted(body), name).map(|value| value.element_type());
+        self.counters().all(|(_, name)| type_in(before, name) == type_in(after, name))
+    }
+
+    /// Each comes with its place.
+    fn counters(&self) -> impl Iterator<Item = (usize, &str)> {
+        let counters = self.0.iter().enumerate().filter(|(_, (_, role))| *role == Role::Counter);
+        counters.map(|(place, (name, _))| (place, name.as_str()))
     }
 }
 
@@ -173,6 +248,13 @@ impl Term {
 }
 
 impl Totals {
+    /// The least and the most that these and the new terms can make of a counter's value.
+    fn extremes(&self, counter: usize, value: i128, new: &Terms) -> [i128; 2] {
+        let (least, most) = self.0.get(counter).map_or((0, 0), |total| (total.least_added, total.most_added));
+        let added = new.get(counter).map_or(0, |term| term.added);
+        [value + least + added.min(0), value + most + added.max(0)]
+    }
+
     pub(crate) fn add(&mut self, terms: &Terms) {
         for term in &terms.0 {
             self.0.resize_with(self.0.len().max(term.counter + 1), Total::default);
@@ -201,6 +283,10 @@ impl Totals {
 }
 
 impl Terms {
+    fn get(&self, counter: usize) -> Option<&Term> {
+        self.0.iter().find(|term| term.counter == counter)
+    }
+
     fn of(&mut self, counter: usize) -> &mut Term {
         let place = self.0.iter().position(|term| term.counter == counter).unwrap_or_else(|| {
             self.0.push(Term { counter, added: 0, allowed: ANY });
@@ -218,16 +304,12 @@ fn elements(document: &RawDocument) -> impl Iterator<Item = (&str, RawBsonRef<'_
     document.iter().map_while(Result::ok).map(|(name, value)| (name.as_str(), value))
 }
 
-/// Only integers add up to the same sum in any order.
-fn integer(value: RawBsonRef<'_>) -> Option<i128> {
-    value.as_i64().or(value.as_i32().map(i64::from)).map(i128::from)
-}
-
-/// The integers that a condition allows, if it is made of comparisons with integers alone.
-fn bounds(condition: RawBsonRef<'_>) -> Option<RangeInclusive<i128>> {
+/// The numbers that a condition allows, if it is made of comparisons with such numbers alone.
+fn bounds(condition: RawBsonRef<'_>, takes_decimals: impl Fn() -> bool) -> Option<RangeInclusive<i128>> {
     let comparisons = condition.as_document().filter(|comparisons| !comparisons.is_empty())?;
     elements(comparisons).try_fold(ANY, |allowed, (operator, operand)| {
-        let (operand, (least, most)) = (integer(operand)?, allowed.into_inner());
+        let operand = Some(operand).filter(|it| !matches!(it, RawBsonRef::Decimal128(_)) || takes_decimals())?;
+        let (operand, (least, most)) = (to_fixed_point(operand)?, allowed.into_inner());
         match operator {
             "$gte" => Some(least.max(operand)..=most),
             "$gt" => Some(least.max(operand + 1)..=most),

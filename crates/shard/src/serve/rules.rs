@@ -1,7 +1,7 @@
 //! The rules that every write must pass, whichever path it came by: a statement, its draft, a deferred write, a new shard key or a restore.
 //!
 //! Invariant: a document is stored only by an edit from `checked_edit`, which takes only what is `Validated`. Two things do without.
-//! A move copies what another group has checked, and an increment is shared only if no rule could depend on it; see `txn::escrow`.
+//! A move copies what another group has checked, and an increment is shared only if every outcome keeps the rules; see `txn::escrow`.
 
 use waybill_document::{Cap, Code, Error, Origin, check_stored_as, trusted};
 use waybill_protocol::{Change, Document, Timestamp};

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use waybill_document::{Collation, Filter, trusted};
-use waybill_protocol::{Attempt, Change, Instant, Target, Timestamp};
+use waybill_protocol::{Attempt, Change, Instant, Target, Timestamp, VersionGate};
 
 use crate::base::halt::{Halt, Result};
 use crate::base::keys::DocumentKey;
@@ -12,17 +12,18 @@ use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
 use crate::data::edit::Edit;
 use crate::data::increment::{Increment, Roles};
+use crate::data::version;
 use crate::env::Env;
 use crate::log::Log;
 use crate::serve::statement;
 use crate::txn::Transactions;
-use crate::txn::context::{Context, Executed};
+use crate::txn::context::{Context, Executed, done};
 use crate::txn::locks::LONE_WRITE_PATIENCE;
 
 /// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
 const SHARES_MAX: usize = 1024;
 
-/// Takes the statement as a share of its document, if it can be. `met` says that another was in its way.
+/// Takes the statement as a share of its document, if it can be, and gives its result. `met` says that another was in its way.
 pub(super) fn try_share(
     env: &mut Env,
     log: &Log,
@@ -33,25 +34,31 @@ pub(super) fn try_share(
     change: &Change,
     rank: Timestamp,
     met: bool,
-) -> Result<bool> {
-    let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
-    let filter = match trusted(&target.query.filter) {
-        // To a group, a filter with no collation has the simple one.
-        filter if Collation::of_filter(filter) == Some(Collation::SIMPLE) => {
-            Collation::detach(filter).into_bytes().into()
-        }
-        _ => target.query.filter.clone(),
+) -> Result<Option<Executed>> {
+    let (Change::Update { target, image, .. }, Some(mut increment)) = (change, Increment::of(change)) else {
+        return Ok(None);
     };
-    let increment = Increment { filter, update: update.clone() };
+    // To a group, a filter with no collation has the simple one.
+    if Collation::of_filter(trusted(&increment.filter)) == Some(Collation::SIMPLE) {
+        increment.filter = Collation::detach(trusted(&increment.filter)).into_bytes().into();
+    }
     if txns.escrow().stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
-        return Ok(false);
+        return Ok(None);
+    }
+    let is_wider = context.validator.is_some() || increment.is_wider_than_format_31();
+    // A capped collection's stored documents have a field that no client is shown.
+    if image.is_some() && context.collection.cap.is_some()
+        || is_wider && !VersionGate::WIDER_SHARES.is_open_at(version::of_group(log.view(context.store))?)
+    {
+        return Ok(None);
     }
     let is_full = txns.open().get(attempt).is_some_and(|open| open.writes.shares.len() >= SHARES_MAX);
     if is_full || context.collection.has_moved_under(change, context.snapshot) {
-        return Ok(false);
+        return Ok(None);
     }
-    let Some((key, filter)) = latest_match(env, log, data, txns, context, target)? else { return Ok(false) };
-    txns.share(env, log, data, context, attempt, (key, &filter, increment), rank, met)
+    let Some((key, filter)) = latest_match(env, log, data, txns, context, target)? else { return Ok(None) };
+    let at_snapshot = txns.share(env, log, data, context, attempt, (key, &filter, increment), rank, met)?;
+    Ok(at_snapshot.map(|body| Executed { result: done(true, true, image.map(|_| body)), edit: None, unchanged: None }))
 }
 
 /// Runs a statement outside any transaction. It takes no time, so it needs only a moment at which no transaction is

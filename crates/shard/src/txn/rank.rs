@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope};
+use waybill_protocol::{Request, Statement, Timestamp, Write, WriteScope};
 
 use crate::data::increment::{Increment, Roles};
 
@@ -75,9 +75,9 @@ fn head_start(age: Timestamp, contended: bool, now: Timestamp) -> Duration {
 }
 
 fn is_increment(statement: &Statement) -> bool {
-    let Change::Update { target, update, image: None, .. } = &statement.change else { return false };
-    let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
-    increment.filter.len() + update.len() <= STATEMENT_BYTES_MAX && increment.terms(&mut Roles::default()).is_some()
+    Increment::of(&statement.change).is_some_and(|it| {
+        it.filter.len() + it.update.len() <= STATEMENT_BYTES_MAX && it.terms(&mut Roles::default()).is_some()
+    })
 }
 
 pub(crate) fn wounds_from(request: &Request) -> Option<Timestamp> {

@@ -306,6 +306,10 @@ impl FindAndModify {
         if projection.is_positional() && matches!(write, WriteOp::Update { image: Some(Image::After), .. }) {
             return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
         }
+        // A transaction's increment can share its document, if the client is shown no field that changes.
+        if let (WriteOp::Update { update, .. }, Some(names)) = (&mut write, projection.shown_fields()) {
+            *update = waybill_document::Update::showing_only(trusted(update), names).into_bytes().into();
+        }
         let is_timed = is_timed(&fields) || projection.is_positional() && is_timed(&query.filter);
         Ok((write, Shown::Projected { fields, query, is_timed }))
     }
