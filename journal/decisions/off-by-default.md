@@ -9,7 +9,6 @@
 | Switch | Gains | Is off because | Decided in |
 |---|---|---|---|
 | `auth` | Logins and roles | It needs a first password | [Logins](logins.md) |
-| `lets_decisions_wait`, in the router's core | Up to a packet for each write | A lone client could conflict with its own last transaction | [Riders](riders.md) |
 | `tls`, `secrets_dir` | Private traffic; proof of membership | They need certificates, and cost 3 to 13% | [TLS](tls.md) |
 | `claims_always` | A reused number is refused anywhere | It costs a round, and no driver reuses one | [Reservations](reservations.md), [anchors](anchors.md) |
 | `replica_set` | Frameworks that insist on one | Their drivers then use one router | [Frameworks](capped-collections-and-frameworks.md) |

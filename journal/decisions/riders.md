@@ -93,3 +93,9 @@ The race is older, but it was one packet's flight wide, and riding made it 20 ms
 
 The server now sets `lets_decisions_wait` to false, so a decision leaves at once, as a busy document's always did. Its reply still rides. Every count of packets above had it on, and the difference was not measured; it is at most about one.
 The simulator and the router's tests still run with it on. The cure that would let it back is for a transaction that meets its own share to wait for the document, or for an increment not to follow a write whose decision has yet to be asked for.
+
+## They wait again
+
+The second of those cures is built. An increment does not follow a write whose decision may be riding and has not been asked for. It asks, waits one round trip, and then has the document to itself.
+A busy document's decisions never ride, so its followers lose nothing. `a_clients_next_transaction_does_not_share_a_counter_with_its_last` reproduces the conflict without that rule, so our reading was right. The switch is gone.
+The older race remains, one packet's flight wide.

@@ -44,8 +44,6 @@ pub struct Config {
     /// Requests that nobody waits for ride on other traffic only to a primary that was sent something this often between the last
     /// two pings. On a quieter link they would wait in vain, and its packets are few anyway.
     pub riders_from_departures: u32,
-    /// Whether a commit's decision may wait for other traffic. Its reply does so in any case.
-    pub lets_decisions_wait: bool,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -142,7 +140,6 @@ impl Config {
             lock_reads_after: 16,
             follows_fastest_clock: true,
             riders_from_departures: 8,
-            lets_decisions_wait: true,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,

@@ -170,6 +170,14 @@ fn so_does_one_that_was_waiting_before_the_commit() {
 }
 
 #[test]
+fn a_clients_next_transaction_does_not_share_a_counter_with_its_last() {
+    let mut cluster = with_decision_held();
+    (0..2).for_each(|_| drop(cluster.write_in(1, numbered(0, 4), vec![add(0, 1)]).unwrap()));
+    cluster.commit(1, numbered(0, 4), None).unwrap();
+    assert_eq!(cluster.counts()[..2], [4, 2]);
+}
+
+#[test]
 fn a_decision_that_is_held_back_outlives_its_primary_and_its_router() {
     for is_routers_death in [false, true] {
         let mut cluster = with_decision_held();

@@ -117,9 +117,6 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         cursors_max,
         global_indexes_from_groups,
         transaction_lifetime,
-        // It saves up to a packet for each write. But a client's next transaction, through another router, could then share a counter
-        // with its own last one, and get a write conflict. Turn it on once that cannot happen; see journal/decisions/riders.md.
-        lets_decisions_wait: false,
         ..Config::new(config.catalog.clone())
     };
     settings.hasten([

@@ -22,6 +22,12 @@ impl Transactions {
         }
     }
 
+    /// Whether the lock's holder has been pre-committed, and nothing has asked for its decision yet. Its client may have gone on to
+    /// another transaction, which should find the document as free as if the decision had been sent.
+    pub(super) fn may_lack_decision(&self, key: &LockKey) -> bool {
+        matches!(*self.locks.holders(key), [holder] if self.prepared.get(holder).is_some_and(|it| it.deciding_link.is_some()))
+    }
+
     /// For a request that is about to wait for this lock. Each holder's router is told once.
     pub(crate) fn ask_for_decision(&mut self, log: &mut Log, key: &LockKey) {
         if let [holder] = *self.locks.holders(key)
