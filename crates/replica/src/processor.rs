@@ -25,6 +25,8 @@ pub(crate) struct Processor {
 }
 
 const WORKING_SHARE: f64 = 1.0 / 3.0;
+/// A thread that wants a processor for the first share, and has one for the second, is full of work. Each of its steps is stretched by its waits.
+const FULL_SHARES: (f64, f64) = (0.75, 0.1);
 /// On one machine a backup waits several times less than its primary, since a scheduler favours a thread that mostly
 /// sleeps. On an idle one it waits hundreds of times less than a starved primary does.
 const WAIT_RATIO_MAX: u32 = 16;
@@ -52,9 +54,11 @@ impl Processor {
         if backups_wait.is_some_and(|theirs| wait / WAIT_RATIO_MAX <= theirs) {
             self.crowded_alike_until = now + CROWDING_REMEMBERED_FOR;
         }
-        if running >= WORKING_SHARE {
+        let is_crowded_alike = backups_wait.is_some() && now < self.crowded_alike_until;
+        let is_full = running + queued >= FULL_SHARES.0 && running >= FULL_SHARES.1;
+        if running >= WORKING_SHARE || is_crowded_alike && is_full {
             Duration::MAX
-        } else if backups_wait.is_some() && now < self.crowded_alike_until {
+        } else if is_crowded_alike {
             wait.saturating_mul(WAITS_EXCUSED)
         } else {
             Duration::ZERO

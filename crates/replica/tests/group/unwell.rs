@@ -337,6 +337,26 @@ fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
     }
 }
 
+/// The figures are from two cores that were shared with busy loops, while the primary ran costly writes.
+#[test]
+fn a_primary_that_is_full_of_work_stays_only_if_its_backups_machines_are_as_crowded() {
+    for (backups_wait_us, stays) in [(700, true), (50, false)] {
+        let mut group = busy_group(9);
+        let [old, backups @ ..] = group.roles();
+        let full = ProcessorUse { running: 0.3, queued: 0.67, wait: Duration::from_millis(3) };
+        group.replica(old).set_processor_use(full);
+        let idle = ProcessorUse { running: 0.01, queued: 0.03, wait: Duration::from_micros(backups_wait_us) };
+        backups.into_iter().for_each(|backup| group.replica(backup).set_processor_use(idle));
+        for _ in 0..100 {
+            group.members[old].paused = true;
+            group.run(300);
+            group.members[old].paused = false;
+            group.run(5);
+        }
+        assert_eq!(group.primary() == Some(old), stays, "{backups_wait_us}");
+    }
+}
+
 #[test]
 fn backups_are_uncrowded_only_if_all_that_answer_are() {
     let mut group = busy_group(9);
