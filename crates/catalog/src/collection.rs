@@ -438,6 +438,10 @@ impl CollectionEntry {
         if !self.zone_ranges.is_empty() {
             document.append(cstr!("zoneRanges"), array_of(self.zone_ranges.iter().map(ZoneRange::to_document)));
         }
+        // It is never read back, but the index manager searches by it.
+        if self.has_spanning_index() {
+            document.append(cstr!("spanning"), true);
+        }
         if self.is_balancing_off {
             document.append(cstr!("noBalance"), true);
         }

@@ -14,12 +14,17 @@ use crate::fields::{group_id, list, number, shared};
 use crate::layout::fits_in_entry;
 use crate::{CollectionEntry, IndexEntry};
 
+/// With fewer, a write that checks every group asks no more of them than one that asks an index shard.
+const SPANNING_GROUPS_MIN: usize = 3;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Generation {
     pub definition: GlobalIndex,
     pub phase: Phase,
     /// While it is filling: `{_id}`, if the documents with lower ones have all been posted.
     pub filled_to: Option<Document>,
+    /// How many entries a document had when it was filled, rounded up. Only a spanning index can have more than one.
+    pub entries_per_document: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +72,10 @@ impl CollectionEntry {
         };
         let mut next = self.redefined();
         for index in self.indexes.iter().filter(|index| !index.building) {
+            let spans_groups = index.parsed()?.spans_groups(&shard_key);
+            let groups_min = if spans_groups { SPANNING_GROUPS_MIN } else { circumstances.groups_min };
             // Half as many groups will do to stay global, so that removing one and adding one changes nothing.
-            let groups_min = circumstances.groups_min >> u32::from(self.generations_of(index.id).next().is_some());
+            let groups_min = groups_min >> u32::from(self.generations_of(index.id).next().is_some());
             // Its entries would take a key zone's values to other groups.
             let is_wanted = !self.is_zoned()
                 && index_shards.len() >= 2
@@ -86,7 +93,12 @@ impl CollectionEntry {
                 });
                 let (stored_as, index_shards) = inherited.unwrap_or_else(|| (next.last_index, index_shards.clone()));
                 let definition = GlobalIndex { generation: next.last_index, stored_as, index: index.id, index_shards };
-                next.generations.push(Generation { definition, phase: Phase::Filling, filled_to: None });
+                next.generations.push(Generation {
+                    definition,
+                    phase: Phase::Filling,
+                    filled_to: None,
+                    entries_per_document: 1,
+                });
             }
         }
         Ok((next.generations != self.generations).then_some(next))
@@ -102,11 +114,12 @@ impl CollectionEntry {
     }
 
     /// `time` is that of the last snapshot which it was filled from. `None` unless it is still filling.
-    pub fn publish_generation(&self, filled: &GlobalIndex, time: Timestamp) -> Option<Self> {
+    pub fn publish_generation(&self, filled: &GlobalIndex, time: Timestamp, entries_per_document: u32) -> Option<Self> {
         let place = self.generations.iter().position(|it| it.definition == *filled && it.phase == Phase::Filling)?;
         let mut next = self.redefined();
         next.retire(|other| other.definition.index == filled.index);
-        next.generations[place] = Generation { definition: filled.clone(), phase: Phase::Ready(time), filled_to: None };
+        next.generations[place] =
+            Generation { definition: filled.clone(), phase: Phase::Ready(time), filled_to: None, entries_per_document };
         Some(next)
     }
 
@@ -179,6 +192,9 @@ impl CollectionEntry {
 impl IndexEntry {
     fn should_be_global(&self, shard_key: &KeyPattern, is_widely_spread: bool) -> Result<bool> {
         let spec = self.parsed()?;
+        if spec.spans_groups(shard_key) {
+            return Ok(spec.pinned_global().unwrap_or(is_widely_spread) && !spec.has_doubtful_entries());
+        }
         // A query that lists the values of the shard key's first field goes to few groups as it is.
         let can_help = spec.is_plain()
             && !spec.has_doubtful_entries()
@@ -222,6 +238,9 @@ impl Generation {
         if let Some(filled_to) = &self.filled_to {
             document.append(cstr!("filledTo"), trusted(filled_to));
         }
+        if self.entries_per_document > 1 {
+            document.append(cstr!("entriesPerDocument"), i64::from(self.entries_per_document));
+        }
         document
     }
 
@@ -239,7 +258,12 @@ impl Generation {
             index: IndexId(number(document, "index").ok()?),
             index_shards: list(document, "keepers", group_id).ok().filter(|index_shards| index_shards.len() >= 2)?,
         };
-        Some(Self { definition, phase, filled_to: document.get_document("filledTo").ok().map(shared) })
+        Some(Self {
+            definition,
+            phase,
+            filled_to: document.get_document("filledTo").ok().map(shared),
+            entries_per_document: number(document, "entriesPerDocument").unwrap_or(1),
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Changes to a collection's indexes.
 //!
-//! Invariant: a sharded collection's unique indexes all begin with its shard key, since a group can keep unique only
-//! what it alone may hold.
+//! Invariant: an index that refuses duplicates in a sharded collection either begins with the shard key, or has been unique since
+//! its build began; see `spanning`.
 //!
 //! The indexes that one command adds are one *build*. They are marked built together, or removed together.
 
@@ -17,7 +17,7 @@ use crate::packing::{packed, unpacked};
 use crate::{CollectionEntry, Successor, Withdrawal};
 
 const INDEXES_MAX: usize = 64;
-const UNIQUE_REFUSAL: &str = "the unique index";
+const UNIQUE_REFUSAL: &str = "to refuse duplicates, the index";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexEntry {
@@ -237,9 +237,9 @@ impl CollectionEntry {
         next
     }
 
-    /// A group sees only its own documents, so only an index that begins with the shard key can.
+    /// For an index that was built to take them. Only one that begins with the shard key can stop.
     pub(crate) fn check_may_refuse_duplicates(&self, spec: &IndexSpec) -> Result<()> {
-        match self.layout.pattern()?.filter(|key| !may_be_sharded_by(spec, key)) {
+        match self.layout.pattern()?.filter(|key| spec.refuses_duplicates() && !spec.is_confined_by(key)) {
             Some(key) => Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, &key))),
             None => Ok(()),
         }
@@ -334,7 +334,10 @@ impl CollectionEntry {
         }
         let specs = self.specs()?;
         let converted = self.once_converted()?;
-        if let Some((_, spec)) = specs[1..].iter().chain(&converted).find(|(_, spec)| !may_be_sharded_by(spec, key)) {
+        let unconfined = converted.iter().filter(|(_, spec)| !spec.is_confined_by(key));
+        if let Some((_, spec)) =
+            specs[1..].iter().filter(|(_, spec)| !may_be_sharded_by(spec, key)).chain(unconfined).next()
+        {
             return Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, key)));
         }
         if unique && key.is_hashed() {
@@ -416,7 +419,7 @@ pub(crate) fn global_id_refusal() -> Error {
 /// The feature that a refusal of a unique index names, if the shard key is what stood in its way.
 pub fn missing_uniqueness(error: &Error) -> Option<&'static str> {
     let is_refusal = matches!(error.code, Code::CannotCreateIndex | Code::InvalidOptions);
-    (is_refusal && error.message.starts_with(UNIQUE_REFUSAL)).then_some("a unique index across shards")
+    (is_refusal && error.message.starts_with(UNIQUE_REFUSAL)).then_some("prepareUnique or a conversion across shards")
 }
 
 fn check_room(present: &[(IndexId, IndexSpec)]) -> Result<()> {
@@ -478,13 +481,13 @@ fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
 }
 
 fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {
-    !spec.refuses_duplicates() || spec.is_collated_id() || begins_with(spec, key) && spec.is_plain()
+    !spec.refuses_duplicates() || spec.is_unique() || spec.is_collated_id() || spec.is_confined_by(key)
 }
 
 fn unique_needs_prefix(spec: &IndexSpec, key: &KeyPattern) -> String {
-    if !spec.is_plain() {
-        return format!("{UNIQUE_REFUSAL} {} of a sharded collection must have the simple collation", spec.name());
-    }
-    let paths: Vec<_> = key.paths().collect();
-    format!("{UNIQUE_REFUSAL} {} must begin with the shard key's fields ({})", spec.name(), paths.join(", "))
+    let (name, paths) = (spec.name(), Vec::from_iter(key.paths()).join(", "));
+    format!(
+        "{UNIQUE_REFUSAL} {name} must begin with the shard key's fields ({paths}), and have the simple collation, to be prepared \
+         or converted: create an index with unique: true instead"
+    )
 }

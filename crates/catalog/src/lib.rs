@@ -30,6 +30,7 @@ mod packing;
 mod rename;
 mod renewal;
 mod route;
+mod spanning;
 mod system;
 mod time_series;
 mod view;
@@ -58,6 +59,7 @@ pub use outline::{DefinitionChange, DefinitionKind, document_with_capacity, name
 pub use rename::{Arrival, Departure, Replaced};
 pub use renewal::Successor;
 pub use route::{Constraints, GlobalRoute, Groups, Route};
+pub use spanning::SpanningIndex;
 pub use system::SystemCollection;
 pub use time_series::TimeSeries;
 pub use view::{View, ViewHolders};

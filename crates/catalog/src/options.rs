@@ -138,7 +138,7 @@ impl CollectionEntry {
         };
         let changed = shared(&overlaid(trusted(&index.spec), trusted(changes)));
         let spec = IndexSpec::stored(&changed, &FilterCache::default())?;
-        if field(trusted(changes), "prepareUnique").is_some() {
+        if field(trusted(changes), "prepareUnique").is_some() && !spec.is_unique() {
             self.check_may_refuse_duplicates(&spec)?;
         }
         let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));

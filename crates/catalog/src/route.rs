@@ -13,7 +13,7 @@ use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, LocationHin
 use crate::fields::malformed;
 use crate::layout::place_of;
 use crate::lookup::{LookupFields, index_shard};
-use crate::{Binding, CollectionEntry, Generation, Phase};
+use crate::{Binding, CollectionEntry, Generation, Phase, SpanningIndex};
 
 /// A filter is searched once for each path of each unique index, which no budget counts.
 const NAMING_FILTER_BYTES_MAX: usize = 4 << 10;
@@ -31,6 +31,7 @@ pub struct Route {
     filters: FilterCache,
     constraints: OnceLock<Option<Constraints>>,
     global_indexes: Vec<GlobalRoute>,
+    spanning_indexes: Vec<SpanningIndex>,
 }
 
 /// One generation of a global index, with its index parsed.
@@ -67,7 +68,9 @@ impl Route {
             Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::stored(&spec, &filters)? })
         };
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
+        let spanning_indexes = shard_key.as_ref().map(|key| entry.spanning_indexes(key, &filters)).transpose()?;
         Ok(Self {
+            spanning_indexes: spanning_indexes.unwrap_or_default(),
             lookup_fields,
             binding: Binding::new(&entry)?,
             global_indexes,
@@ -121,12 +124,17 @@ impl Route {
         &self.global_indexes
     }
 
-    /// All that a new document needs. There are none for an index that cannot hold it, which its group will say.
+    pub fn spanning_indexes(&self) -> &[SpanningIndex] {
+        &self.spanning_indexes
+    }
+
+    /// All that a new document needs, but in spanning indexes. There are none for an index that cannot hold it, which its group will say.
     /// Some are left out once `meter` has passed `FORESIGHT_WORK_MAX`. A group asks for whatever is missing.
     pub fn postings(&self, document: &RawDocument, meter: &WorkMeter) -> impl Iterator<Item = Posting> {
         let postings = move |it: &GlobalRoute| it.definition.postings(&it.spec, self.shard_key()?, document).ok();
         self.global_indexes
             .iter()
+            .filter(|it| self.spanning_index(it.definition.index).is_none())
             .take_while(|_| meter.read() < Self::FORESIGHT_WORK_MAX)
             .filter_map(postings)
             .flatten()

@@ -10,6 +10,7 @@
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
 //! `founding` checks that `waybill cluster init` founds no group twice.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
+//! `spanning` checks that a unique index holds across groups.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
@@ -30,6 +31,7 @@ mod read_locks;
 mod replacement;
 mod returning;
 mod riders;
+mod spanning;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -54,6 +56,7 @@ fn main() {
     report(founding::WHOLE);
     report(freshness::Freshness { jump: 6, without: None });
     report(read_locks::ReadLocks { without: None });
+    spanning::THREE.into_iter().for_each(report);
     report(group::SMALL);
     let prompt = group::Group { syncs_late: false, ..group::SMALL };
     report(group::Group { restarts_max: 3, ..prompt });
@@ -115,6 +118,7 @@ impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
 impl Checkable for riders::Riders {}
+impl Checkable for spanning::Spanning {}
 impl Checkable for returning::Returning {}
 impl Checkable for claim_replicas::ClaimReplicas {}
 

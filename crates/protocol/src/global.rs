@@ -44,7 +44,7 @@ pub struct IndexShards([GroupId; 3]);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GlobalEntry {
     pub key: Bytes,
-    /// How much of the key is the index's first field, which chooses the index shards.
+    /// How much of the key is the index's first field, which chooses the index shards. It is zero if the entry `is_digested`.
     pub value_bytes: u16,
     /// Encoded. It names no group, so moving a range changes no entry.
     pub shard_key: Bytes,
@@ -108,14 +108,25 @@ pub struct IndexTraffic {
 impl GlobalIndex {
     /// For a value as `KeyPattern::leading_values_of` gives it.
     pub fn index_shards_of(&self, value: &[u8]) -> IndexShards {
-        let place = (xxh3_64(value) % self.index_shards.len() as u64) as usize;
+        let place = self.place_of(value);
         IndexShards([0, 1, 2].map(|step| self.index_shards[(place + step) % self.index_shards.len()]))
     }
 
-    /// Sorted. There are none for a document that the index leaves out, or whose first indexed field is null or missing:
+    fn place_of(&self, value: &[u8]) -> usize {
+        (xxh3_64(value) % self.index_shards.len() as u64) as usize
+    }
+
+    /// Sorted. A spanning index has one for each key. For another, there are none for a document that the index leaves out, or whose first indexed field is null or missing:
     /// those would all go to one index shard, and no lookup asks for them.
     pub fn postings(&self, spec: &IndexSpec, shard_key: &KeyPattern, document: &RawDocument) -> Result<Vec<Posting>> {
         let mut keys = spec.keys(document)?;
+        if spec.spans_groups(shard_key) {
+            let shard_key = Bytes::from(shard_key.shard_key(document)?);
+            let mut postings =
+                Vec::from_iter(keys.keys.iter().map(|it| self.posting_of(GlobalEntry::digested(it, &shard_key))));
+            postings.sort_unstable();
+            return Ok(postings);
+        }
         let Some(key) = keys.keys.pop() else { return Ok(Vec::new()) };
         let shard_key = shard_key.shard_key(document)?;
         let is_regular = !keys.multikey && key.len() + shard_key.len() <= GLOBAL_ENTRY_BYTES_MAX;
@@ -134,17 +145,26 @@ impl GlobalIndex {
         Ok(postings)
     }
 
-    /// For an entry of another generation.
+    /// For an entry of another generation, or of a spanning index.
     pub fn posting_of(&self, entry: GlobalEntry) -> Posting {
         let value = &entry.key[..entry.key.len().min(entry.value_bytes.into())];
-        Posting { index_shards: self.index_shards_of(value), stored_as: self.stored_as, entry: Some(entry) }
+        let index_shards = match entry.is_digested() {
+            true => IndexShards::only(self.index_shards[self.place_of(&entry.key)]),
+            false => self.index_shards_of(value),
+        };
+        Posting { index_shards, stored_as: self.stored_as, entry: Some(entry) }
     }
 }
 
 impl IndexShards {
-    /// Two or three, in the order that writers try them.
+    pub fn only(group: GroupId) -> Self {
+        Self([group; 3])
+    }
+
+    /// In the order that writers try them. Only a spanning index has fewer than two.
     pub fn groups(&self) -> &[GroupId] {
-        if self.0[2] == self.0[0] { &self.0[..2] } else { &self.0 }
+        let [first, second, third] = self.0;
+        &self.0[..if third != first { 3 } else { 1 + usize::from(second != first) }]
     }
 }
 

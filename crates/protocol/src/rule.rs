@@ -240,6 +240,10 @@ pub enum Rule {
     ReadyFromFill,
     /// Its index shards know that it is retiring before writers may stop posting to it.
     RetireBeforeRemoval,
+    /// A write that gains a key of a spanning index checks the groups where that key may be.
+    CheckRivals,
+    /// A group refuses a ticket for a key that has been checked there with a later one.
+    HeedFences,
     /// Expiry tests a document's date again as it deletes it.
     RetestExpiry,
     /// A member syncs its log before it acknowledges or votes.
@@ -305,6 +309,9 @@ impl Rule {
         Rule::KeepWholeReceipt,
         Rule::InheritWholeReceipts,
     ];
+
+    /// These matter only for a unique index that spans groups.
+    pub const FOR_SPANNING_INDEXES: &[Rule] = &[Rule::CheckRivals, Rule::HeedFences];
 
     /// All the others, but for `ReplicateReadIndex` and `RecheckBackupPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[

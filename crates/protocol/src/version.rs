@@ -60,6 +60,8 @@ impl VersionGate {
     pub const CONFLICT_HOLDERS: Self = Self(32);
     /// A shared increment may add decimals, be held to a validator, and show fields that no increment changes.
     pub const WIDER_SHARES: Self = Self(32);
+    /// A unique index may span its collection's groups.
+    pub const SPANNING_INDEXES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -54,6 +54,8 @@ mod run;
 mod scenes;
 mod script;
 mod shape;
+#[cfg(test)]
+mod spanning;
 mod testbed;
 mod twin;
 mod upgrade;

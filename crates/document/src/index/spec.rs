@@ -167,6 +167,17 @@ impl IndexSpec {
         self.unique || self.refuses_new_duplicates || self.is_collated_id()
     }
 
+    /// Whether all the documents that have one of its keys have one shard key too, and so are in one group.
+    pub fn is_confined_by(&self, shard_key: &KeyPattern) -> bool {
+        let mut paths = self.pattern.paths();
+        shard_key.paths().all(|path| paths.next() == Some(path)) && self.is_plain()
+    }
+
+    /// Whether it is unique, and no group can keep it so alone.
+    pub fn spans_groups(&self, shard_key: &KeyPattern) -> bool {
+        self.unique && !self.is_confined_by(shard_key)
+    }
+
     pub fn is_sparse(&self) -> bool {
         self.sparse
     }

@@ -62,7 +62,7 @@ impl Request {
                 Staging::Unlimited,
             ),
             Self::Write(write) => match write.scope {
-                WriteScope::Alone { .. } | WriteScope::Claiming { .. } => {
+                WriteScope::Alone { .. } | WriteScope::Claiming { .. } | WriteScope::Cleared { .. } => {
                     (Work::New, Urgency::Ordinary, Staging::ShareOf(write.collection.id))
                 }
                 WriteScope::Transaction { participation, .. } => (
@@ -71,7 +71,11 @@ impl Request {
                     Staging::WholeOverlay,
                 ),
             },
-            Self::Global(GlobalRequest::Post(_)) => (Work::Posting, Urgency::Immediate, Staging::WholeOverlay),
+            Self::Global(GlobalRequest::Post(_) | GlobalRequest::PostGains(_)) => {
+                (Work::Posting, Urgency::Immediate, Staging::WholeOverlay)
+            }
+            Self::Global(GlobalRequest::CheckKeys(_)) => (Work::Continuing, Urgency::HeadStart, Staging::Unlimited),
+            Self::Global(GlobalRequest::ListKeys(_)) => (Work::Control, Urgency::Ordinary, Staging::Unlimited),
             Self::Definition(Measure(_) | TallyNow(_) | TallyAt(_)) => {
                 (Work::Control, Urgency::Ordinary, Staging::Unlimited)
             }

@@ -1,9 +1,12 @@
-//! Requests to the index shards of global indexes.
+//! Requests to the index shards of global indexes, and about the keys of spanning indexes.
 
 use serde::{Deserialize, Serialize};
 
 use super::pairs;
-use crate::{CollectionId, Entries, GroupId, IndexId, IndexTraffic, LocationHintKey, Lookup, Post, Reply, Request};
+use crate::{
+    CheckKeys, CollectionId, Entries, GroupId, IndexId, IndexTraffic, KeyPage, ListKeys, LocationHintKey, Lookup, Post,
+    PostGains, Reply, Request, Rivals, SealIndex,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GlobalRequest {
@@ -12,6 +15,10 @@ pub enum GlobalRequest {
     Lookup(Lookup),
     TakeIndexTraffic(TakeIndexTraffic),
     Whereabouts(Whereabouts),
+    PostGains(PostGains),
+    CheckKeys(CheckKeys),
+    SealIndex(SealIndex),
+    ListKeys(ListKeys),
 }
 
 pairs! {
@@ -20,6 +27,10 @@ pairs! {
     Lookup -> Option<Entries> { Reply::Entries(it) => it }
     TakeIndexTraffic -> Vec<(CollectionId, IndexId, IndexTraffic)> { Reply::IndexTraffic(it) => it }
     Whereabouts -> Option<GroupId> { Reply::Whereabouts(it) => it }
+    PostGains -> Rivals { Reply::Rivals(it) => it }
+    CheckKeys -> Vec<Option<waybill_document::Error>> { Reply::Duplicates(it) => it }
+    SealIndex -> () { Reply::Done => () }
+    ListKeys -> KeyPage { Reply::Keys(it) => it }
 }
 
 /// The counts start again, so some may be lost.

@@ -53,6 +53,10 @@ impl Request {
             Request::Write(write) => Some(write.collection),
             Request::Global(GlobalRequest::Post(post)) => Some(post.collection),
             Request::Global(GlobalRequest::Lookup(lookup)) => Some(lookup.collection),
+            Request::Global(GlobalRequest::PostGains(post)) => Some(post.collection),
+            Request::Global(GlobalRequest::CheckKeys(check)) => Some(check.collection),
+            Request::Global(GlobalRequest::SealIndex(seal)) => Some(seal.collection),
+            Request::Global(GlobalRequest::ListKeys(list)) => Some(list.collection),
             _ => None,
         }
     }

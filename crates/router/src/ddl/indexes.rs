@@ -180,6 +180,9 @@ impl Ddl {
             };
         }
         let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
+        if let Some(shard_key) = next.layout.pattern()? {
+            self.admit_spanning(&next, &shard_key).await?;
+        }
         let _admitted = self.admit_growth(entry, &next).await?;
         if !self.store_entry(&next).await? {
             return Ok(None);
@@ -225,7 +228,8 @@ impl Ddl {
             |&index| self.call_each(&groups, move |_| request::AwaitIndex { collection: entry.id, index }).all();
         let failure = match try_join_all(build.iter().map(built)).await {
             Err(cause) if is_outage(cause.code) => return Err(cause),
-            built => built.err(),
+            Err(cause) => Some(cause),
+            Ok(_) => Box::pin(self.find_duplicate_across_groups(entry, build)).await?,
         };
         while let Some(route) = self.load_same(entry).await? {
             let mut now = route.entry().clone();

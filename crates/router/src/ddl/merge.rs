@@ -1,7 +1,8 @@
 //! `$merge`: a series of ordinary writes, each atomic.
 //!
 //! Invariant: a result meets the target as all the earlier ones have left it. Each is one statement, which matches or inserts,
-//! and a group runs its statements in order. Those for different groups cannot tell their order, unless one changes a shard key.
+//! and a group runs its statements in order. Those for different groups cannot tell their order, unless one changes a shard key
+//! or a key of a spanning index.
 
 use bson::oid::ObjectId;
 use waybill_catalog::Route;
@@ -45,8 +46,8 @@ impl Operation {
     }
 
     async fn merge_batch(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
-        // Any shard key is among the fields that are matched on.
-        let ordered = on.may_be_changed_by(merge);
+        // Unless an index spans groups, any shard key is among the fields that are matched on.
+        let ordered = on.is_spanned || on.may_be_changed_by(merge);
         let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
         for (count, result) in (1..).zip(batch) {
             let write = on.write_for(merge, result)?;
@@ -83,6 +84,8 @@ struct MergeKey {
     is_sparse: bool,
     /// That index's, unless it is the collection's default.
     collation: Option<Collation>,
+    /// Some unique index of the target spans groups.
+    is_spanned: bool,
 }
 
 impl MergeKey {
@@ -111,8 +114,9 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
     };
     let shard_key = route.and_then(Route::shard_key).into_iter().flat_map(|key| key.paths());
     let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
+    let is_spanned = route.is_some_and(|route| !route.spanning_indexes().is_empty());
     let Some(asked) = asked.filter(|asked| **asked != default) else {
-        return Ok(MergeKey { paths: default, is_sparse: false, collation: None });
+        return Ok(MergeKey { paths: default, is_sparse: false, collation: None, is_spanned });
     };
     let mut sparse = None;
     for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
@@ -121,7 +125,7 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
         if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
             let collation =
                 Some(spec.collation()).filter(|own| route.is_some_and(|it| it.binding().collation() != *own));
-            let key = MergeKey { paths, is_sparse: spec.is_sparse(), collation };
+            let key = MergeKey { paths, is_sparse: spec.is_sparse(), collation, is_spanned };
             if !key.is_sparse {
                 return Ok(key);
             }

@@ -29,6 +29,7 @@ mod ranges;
 mod rename;
 mod renewal;
 mod repair;
+mod spanning;
 mod tickets;
 mod unique;
 mod version;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
-    Reply, Request, Rule, Term, Write, WriteScope, Written,
+    Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, ListKeys, Lookup, Page, Post, Read,
+    ReadTime, Reply, Request, Rule, SealIndex, Term, Write, WriteScope, Written,
 };
 
 use super::Operation;
@@ -95,12 +95,23 @@ impl Operation {
         index_shard: GroupId,
         lookup: Lookup,
     ) -> Result<Option<Entries>, Fault> {
+        let (entries, is_whole) = self.ask_keeper_of_entries(route, index_shard, lookup).await?;
+        Ok(entries.filter(|_| is_whole))
+    }
+
+    /// With the reply, whether the index shard is sure to have had all of its entries.
+    pub(crate) async fn ask_keeper_of_entries<Q: Ask>(
+        &self,
+        route: &Arc<Route>,
+        index_shard: GroupId,
+        request: Q,
+    ) -> Result<(Q::Reply, bool), Fault> {
         // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
         let group_incarnations = self.worker.group_incarnations();
         let (successors, is_joining) =
             (group_incarnations.mark(), group_incarnations.is_joining_successor(index_shard));
-        let (_, entries) = self.ask(route, index_shard, lookup).await?;
-        Ok(entries.filter(|_| !is_joining && group_incarnations.mark() == successors))
+        let (_, reply) = self.ask(route, index_shard, request).await?;
+        Ok((reply, !is_joining && group_incarnations.mark() == successors))
     }
 
     pub(crate) async fn ask<Q: Ask>(
@@ -156,7 +167,9 @@ impl Operation {
                     route = later.filter(|later| self.may_follow(&request, &route, later)).ok_or(Fault::Moved)?;
                     if let Request::Read(Read { collection, .. })
                     | Request::Write(Write { collection, .. })
-                    | Request::Global(GlobalRequest::Post(Post { collection, .. })) = &mut request
+                    | Request::Global(GlobalRequest::Post(Post { collection, .. }))
+                    | Request::Global(GlobalRequest::SealIndex(SealIndex { collection, .. }))
+                    | Request::Global(GlobalRequest::ListKeys(ListKeys { collection, .. })) = &mut request
                     {
                         *collection = route.reference(group);
                     }
@@ -185,7 +198,10 @@ impl Operation {
     /// Whether the request failed because the group has closed, or has been removed.
     fn has_left(&self, group: GroupId, request: &Request, result: &Result<Reply, Failure>) -> bool {
         match result {
-            Err(Failure::Closed) => matches!(request, Request::Read(_)),
+            Err(Failure::Closed) => matches!(
+                request,
+                Request::Read(_) | Request::Global(GlobalRequest::PostGains(_) | GlobalRequest::CheckKeys(_))
+            ),
             Err(Failure::StaleRouting) => self.worker.directory().is_removed(group),
             _ => false,
         }
@@ -230,6 +246,8 @@ impl Operation {
             Request::Global(GlobalRequest::Post(_)) => is_same_collection,
             // Its generation may be retiring.
             Request::Global(GlobalRequest::Lookup(_)) => false,
+            // A clearing goes by one route.
+            Request::Global(GlobalRequest::PostGains(_) | GlobalRequest::CheckKeys(_)) => false,
             // The other groups' tallies are by the first route.
             Request::Definition(DefinitionRequest::TallyNow(_)) => false,
             _ if self.needs_same_definition => false,

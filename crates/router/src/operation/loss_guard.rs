@@ -134,7 +134,9 @@ impl<'a> Dispatch<'a> {
     pub(super) fn new(operation: &'a Operation, route: &'a Arc<Route>, group: GroupId, request: &Request) -> Self {
         let write = match (request, operation.retryable_id()) {
             (Request::Write(_), Some(id)) => Some(WriteKind::Retryable(id)),
-            (Request::Write(Write { scope: WriteScope::Alone { .. }, .. }), None) => Some(WriteKind::Plain),
+            (Request::Write(Write { scope: WriteScope::Alone { .. } | WriteScope::Cleared { .. }, .. }), None) => {
+                Some(WriteKind::Plain)
+            }
             (Request::Write(_), None) => Some(WriteKind::InTransaction),
             _ => None,
         };

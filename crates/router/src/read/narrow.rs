@@ -14,9 +14,11 @@ use std::sync::Arc;
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawArrayBuf, rawdoc};
 use rustc_hash::FxBuildHasher;
-use waybill_catalog::{Groups, Phase, Route};
+use waybill_catalog::{GlobalRoute, Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
-use waybill_protocol::{Document, Entries, GroupId, IndexId, IndexShards, Lookup, Query, ReadTime, Rule, Timestamp};
+use waybill_protocol::{
+    Document, Entries, GlobalEntry, GroupId, IndexId, IndexShards, Lookup, Query, ReadTime, Rule, Timestamp,
+};
 
 use super::Reads;
 use super::misses::QueryKind;
@@ -29,6 +31,8 @@ use crate::runtime::try_join_all;
 const ENTRIES_AMPLE: usize = 32;
 /// Each listed value costs three requests.
 const GROUPS_PER_VALUE: usize = 4;
+/// Its index shard, and the group of its document.
+const GROUPS_PER_UNIQUE_KEY: usize = 2;
 const SECOND_TRY_GROWTH: usize = 3;
 
 /// How one query can use one global index.
@@ -70,12 +74,11 @@ impl Narrowing {
         time: ReadTime,
         targets: &[GroupId],
     ) -> Option<Self> {
-        let usable = route.global_indexes().iter().filter(|global| {
-            matches!(global.phase, Phase::Ready(from) if from <= time.floor() || !Rule::ReadyFromFill.holds())
-                && !global.spec.is_hidden()
-                && !global.spec.has_doubtful_entries()
-        });
-        let usable: Vec<_> = usable.collect();
+        if let Some(narrowing) = Self::by_unique_keys(route, query, time, targets) {
+            return Some(narrowing);
+        }
+        let usable =
+            Vec::from_iter(usable(route, time).filter(|it| route.spanning_index(it.definition.index).is_none()));
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         if usable.is_empty() || min.is_some() || max.is_some() {
             return None;
@@ -131,6 +134,40 @@ impl Narrowing {
             page: limit.filter(|&limit| is_in_order && limit <= entries_max as u64).map(|limit| limit as usize),
             entries_max,
             spares: Cell::new(targets.len() as u32),
+        })
+    }
+
+    /// For a query that gives whole keys of a spanning index, whose entries can be found by nothing less.
+    pub(super) fn by_unique_keys(route: &Route, query: &Query, time: ReadTime, targets: &[GroupId]) -> Option<Self> {
+        let mut spanning =
+            usable(route, time).filter(|it| route.spanning_index(it.definition.index).is_some()).peekable();
+        spanning.peek().filter(|_| targets.len() > GROUPS_PER_UNIQUE_KEY)?;
+        let filter = Filter::parse(trusted(&query.filter)).ok()?;
+        spanning.find_map(|GlobalRoute { definition, spec, .. }| {
+            let plan = plan(&filter, None, None, &[Candidate { spec, multikey: true, contents: None }]).ok()?;
+            let is_whole_key = |range: &KeyRange| *range == KeyRange::prefixed(range.start.clone());
+            let is_few = (1..=targets.len().max(4) / GROUPS_PER_UNIQUE_KEY).contains(&plan.ranges.len());
+            (plan.index.is_some() && plan.listed && is_few && plan.ranges.iter().all(is_whole_key)).then_some(())?;
+            let value = |range: &KeyRange| {
+                let entry = GlobalEntry::digested(&range.start, &Document::new());
+                let keys = KeyRange::prefixed(entry.key.to_vec());
+                Value { index_shards: definition.posting_of(entry).index_shards, ranges: vec![keys.clone()], keys }
+            };
+            let values = Vec::from_iter(plan.ranges.iter().map(value));
+            values.iter().all(|value| targets.contains(&value.index_shards.groups()[0])).then(|| Self {
+                index_name: spec.name().to_owned(),
+                kind: QueryKind(FxBuildHasher.hash_one((
+                    route.entry().id,
+                    definition.generation,
+                    &values[0].keys.start,
+                ))),
+                generation: definition.generation,
+                values,
+                reverse: false,
+                page: None,
+                entries_max: targets.len().max(ENTRIES_AMPLE),
+                spares: Cell::new(0),
+            })
         })
     }
 
@@ -235,7 +272,8 @@ impl Narrowing {
             };
             operation.ask_index_shard(route, index_shard, lookup).await
         });
-        Ok(try_join_all(asks).await?.into_iter().collect())
+        let is_placed = |found: &Entries| found.entries.iter().all(GlobalEntry::has_shard_key);
+        Ok(try_join_all(asks).await?.into_iter().map(|found| found.filter(is_placed)).collect())
     }
 }
 
@@ -248,6 +286,14 @@ impl Value {
             false => KeyRange { start: self.keys.start.clone(), end: key },
         }
     }
+}
+
+fn usable(route: &Route, time: ReadTime) -> impl Iterator<Item = &GlobalRoute> {
+    route.global_indexes().iter().filter(move |global| {
+        matches!(global.phase, Phase::Ready(from) if from <= time.floor() || !Rule::ReadyFromFill.holds())
+            && !global.spec.is_hidden()
+            && !global.spec.has_doubtful_entries()
+    })
 }
 
 fn owners(route: &Route, found: &[Entries], keys: Option<&[KeyRange]>, time: Timestamp) -> Groups {

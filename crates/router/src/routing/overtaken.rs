@@ -10,7 +10,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Ask, Failure, GroupId, Request, Write, WriteScope};
+use waybill_protocol::{Ask, Failure, GlobalRequest, GroupId, Request, Write, WriteScope};
 
 use super::{Chore, Routing};
 use crate::error::Cause;
@@ -35,8 +35,11 @@ pub(crate) enum WayOut {
 impl WayOut {
     pub(crate) fn of(request: &Request) -> Self {
         match request {
-            Request::Read(_) => Self::Read,
-            Request::Write(Write { scope: WriteScope::Alone { .. } | WriteScope::Claiming { .. }, .. }) => Self::Write,
+            Request::Read(_) | Request::Global(GlobalRequest::CheckKeys(_)) => Self::Read,
+            Request::Write(Write {
+                scope: WriteScope::Alone { .. } | WriteScope::Claiming { .. } | WriteScope::Cleared { .. },
+                ..
+            }) => Self::Write,
             Request::Write(_) => Self::Abort,
             _ => Self::None,
         }

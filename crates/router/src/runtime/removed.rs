@@ -58,6 +58,8 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Ledger(LedgerRequest::Recall(_))
         | Request::Global(GlobalRequest::Post(_))
         | Request::Global(GlobalRequest::Lookup(_))
+        | Request::Global(GlobalRequest::PostGains(_) | GlobalRequest::CheckKeys(_))
+        | Request::Global(GlobalRequest::SealIndex(_) | GlobalRequest::ListKeys(_))
         | Request::Definition(DefinitionRequest::TallyNow(_))
         | Request::Definition(DefinitionRequest::TallyAt(_)) => Err(Failure::StaleRouting),
         Request::Ledger(LedgerRequest::HasVetoed(_)) => Ok(Reply::Vetoed(false)),

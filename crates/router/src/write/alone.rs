@@ -7,7 +7,9 @@ use std::sync::Arc;
 use futures::future::try_join;
 use smallvec::smallvec;
 use waybill_catalog::{Groups, Route};
-use waybill_protocol::{Change, GroupId, Rule, SessionId, StatementResult, TransactionId, Write, WriteScope, Written};
+use waybill_protocol::{
+    Change, Gain, GroupId, Rule, SessionId, StatementResult, TransactionId, Write, WriteScope, Written,
+};
 
 use super::Writes;
 use super::send::{Round, RunResult, Runs, note_posted};
@@ -49,8 +51,12 @@ impl Operation {
         let mut requests = runs.into_iter().zip(needed).map(|(run, needed)| async move {
             let (group, numbers) = (run.0, run.1.iter().map(|statement| statement.number).collect());
             let scope = this.scope_alone(id, group);
-            let written = match this.ask_write(route, group, this.new_write(route, run, scope, ordered, &needed)).await
-            {
+            let write = this.new_write(route, run, scope, ordered, &needed);
+            let answer = match route.spanning_indexes() {
+                [] => this.ask_write(route, group, write).await,
+                _ => rarely(|| this.clear_and_ask(route, group, write)).await,
+            };
+            let written = match answer {
                 Ok((_, written)) if written.unposted.is_empty() => Ok(written),
                 Ok((write, written)) => rarely(|| this.post_and_go_on(route, group, write, written)).await,
                 Err(fault) => Err(fault),
@@ -69,7 +75,17 @@ impl Operation {
         self.deliver_departures(route, runs).await
     }
 
-    /// For a write that has stopped at a statement whose entries had not been posted.
+    async fn clear_and_ask(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        mut write: Write,
+    ) -> Result<(Write, Written), Fault> {
+        self.clear_inserts(route, group, &mut write).await?;
+        self.ask_write(route, group, write).await
+    }
+
+    /// For a write that has stopped at a statement whose entries had not been posted, or whose gains had not been cleared.
     async fn post_and_go_on(
         &self,
         route: &Arc<Route>,
@@ -82,9 +98,10 @@ impl Operation {
             refusals = if written.results.is_empty() { refusals + 1 } else { 1 };
             write.statements.drain(..written.results.len().min(write.statements.len()));
             results.append(&mut written.results);
-            let postings = std::mem::take(&mut written.unposted);
+            let mut postings = std::mem::take(&mut written.unposted);
+            let gains = Vec::from_iter(Gain::take_reported(&mut postings).into_iter().map(|(_, gain)| gain));
             match write.statements.first().map(|statement| &statement.change) {
-                _ if postings.is_empty() => break,
+                _ if postings.is_empty() && gains.is_empty() => break,
                 None => return Err(unexpected_reply().into()),
                 Some(Change::Update { .. }) if refusals >= REFUSALS_MAX => {
                     results.push(StatementResult::SearchTooLong);
@@ -93,7 +110,8 @@ impl Operation {
                 Some(_) => note_posted(&mut write, &postings),
             }
             self.poster.post(self, route, postings).await?;
-            if let WriteScope::Alone { floor, .. } = &mut write.scope
+            self.clear_for(route, group, &mut write, gains, refusals).await?;
+            if let WriteScope::Alone { floor, .. } | WriteScope::Cleared { floor, .. } = &mut write.scope
                 && Rule::WriteAbovePosting.holds()
             {
                 *floor = self.worker.floor();

@@ -11,10 +11,12 @@ use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    Change, GroupId, Query, Rule, Statement, StatementResult, Target, Timestamp, Write, WriteScope, Written,
+    Change, CollectionRef, Gain, GroupId, Query, Rule, Statement, StatementResult, Target, Timestamp, Write,
+    WriteScope, Written,
 };
 
 use super::current::{changed_search, is_costly_to_check, unlocked};
+use super::gains::Ran;
 use super::send::{Round, RunResult, Runs};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
@@ -46,6 +48,9 @@ struct RunReply {
     written: Option<Written>,
     /// Those that `written` answers.
     statements: Vec<Statement>,
+    /// The version that they ran under.
+    collection: CollectionRef,
+    gains: Vec<(usize, Gain)>,
 }
 
 /// What came of one round trip.
@@ -97,6 +102,9 @@ impl Operation {
                 missed.statements.into_iter().for_each(|statement| round.push(missed.group, statement, 0));
                 return rarely(|| self.send_in_transaction(route, round, None, ordered)).await;
             }
+        }
+        if replies.iter().any(|reply| !reply.gains.is_empty()) {
+            rarely(|| self.clear_round(route, replies.iter_mut().filter_map(RunReply::as_ran).collect())).await?;
         }
         // After this round's own move, which they hold at, and before any other.
         let read_set = &mut self.transaction_mut().ok_or_else(unexpected_reply)?.read_set;
@@ -159,8 +167,11 @@ impl Operation {
                 answer => answer,
             };
             unanswered.set(unanswered.get() - 1);
-            let (statements, written) = Fault::unless_moved(answer)?.map(|(write, it)| (write.statements, it)).unzip();
-            Ok::<_, Cause>(RunReply { group, numbers, notice, written, statements: statements.unwrap_or_default() })
+            let (write, mut written) = Fault::unless_moved(answer)?.unzip();
+            let gains = written.as_mut().map(|it| Gain::take_reported(&mut it.unposted)).unwrap_or_default();
+            let (collection, statements) =
+                write.map_or((route.reference(group), Vec::new()), |it| (it.collection, it.statements));
+            Ok::<_, Cause>(RunReply { group, numbers, notice, written, statements, collection, gains })
         });
         let (mut has_posted, mut is_checked) = (!postings.is_empty(), false);
         let mut replies: Runs<_> = match (requests.len(), &ahead) {
@@ -262,6 +273,17 @@ impl Operation {
 }
 
 impl RunReply {
+    fn as_ran(&mut self) -> Option<Ran<'_>> {
+        let Self { group, statements, collection, written, gains, .. } = self;
+        Some(Ran {
+            group: *group,
+            collection: *collection,
+            statements,
+            written: written.as_mut()?,
+            gains: std::mem::take(gains),
+        })
+    }
+
     fn results(&self) -> impl Iterator<Item = (GroupId, &Change, &StatementResult)> {
         let results = self.statements.iter().zip(self.written.iter().flat_map(|it| &it.results));
         results.map(|(statement, result)| (self.group, &statement.change, result))

@@ -9,8 +9,9 @@ use futures::future::{Either, select};
 use rustc_hash::FxHashSet;
 use waybill_catalog::{Groups, Route};
 use waybill_document::{WorkMeter, trusted};
-use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Statement};
+use waybill_protocol::{GroupId, Post, Posting, PostingDigest, Statement};
 
+use super::gains::inserted_by;
 use crate::error::Fault;
 use crate::operation::Operation;
 use crate::runtime::try_join_all;
@@ -26,13 +27,7 @@ pub(crate) struct Poster(RefCell<FxHashSet<PostingDigest>>);
 
 /// What the documents that these statements insert will need. Only a group knows what an update needs.
 pub(super) fn inserted(route: &Route, statements: &[Statement], meter: &WorkMeter) -> Vec<Posting> {
-    let documents = statements.iter().filter_map(|statement| match &statement.change {
-        Change::Insert(document)
-        | Change::InsertTwin(document)
-        | Change::InsertUnmatched { document, .. }
-        | Change::InsertBeside { document, .. } => Some(document),
-        _ => None,
-    });
+    let documents = statements.iter().filter_map(|statement| inserted_by(&statement.change));
     documents.flat_map(|document| route.postings(trusted(document), meter)).collect()
 }
 

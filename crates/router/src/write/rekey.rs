@@ -90,7 +90,7 @@ impl WriteOp {
     }
 }
 
-fn may_write(statement: &Document, root: &str) -> bool {
+pub(super) fn may_write(statement: &Document, root: &str) -> bool {
     let Some(RawBsonRef::Document(update)) = field(trusted(statement), "u") else { return true };
     let by_operators = update.iter().flatten().next().is_some_and(|(name, _)| name.as_str().starts_with('$'));
     !by_operators || update.as_bytes().windows(root.len()).any(|text| text == root.as_bytes())

@@ -46,6 +46,7 @@ pub(crate) struct CollectionState {
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
+    pub(crate) has_spanning_index: bool,
     pub(crate) orphan_ranges: OrphanRanges,
     pub(crate) cap: Option<Cap>,
     is_restoring: bool,
@@ -60,6 +61,7 @@ pub(crate) struct CollectionState {
 pub(crate) struct Index {
     pub(crate) id: IndexId,
     pub(crate) spec: Arc<IndexSpec>,
+    pub(crate) spans_groups: bool,
     pub(crate) state: IndexState,
     /// As in `Candidate`.
     pub(crate) contents: Option<Arc<Contents>>,
@@ -117,9 +119,10 @@ impl CollectionState {
         let parse = |key: &Option<Bytes>| key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose();
         let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
-            let spec = IndexSpec::stored(&index.spec, filters)?.into();
+            let spec = Arc::new(IndexSpec::stored(&index.spec, filters)?);
             Ok(Index {
                 id: index.id,
+                spans_groups: shard_key.as_ref().is_some_and(|key| spec.spans_groups(key)),
                 spec,
                 state,
                 contents: None,
@@ -127,7 +130,7 @@ impl CollectionState {
                 promoted_at: Timestamp::ZERO,
             })
         };
-        let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
+        let indexes: Vec<_> = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
         Ok(Self {
             cap: Cap::of_options(trusted(&definition.options))?,
@@ -136,6 +139,7 @@ impl CollectionState {
             definition,
             shard_key: shard_key.map(Arc::new),
             coming_shard_key: coming_shard_key.map(Arc::new),
+            has_spanning_index: indexes.iter().any(|index| index.spans_groups),
             indexes,
             validator,
             orphan_ranges: OrphanRanges::default(),

@@ -31,6 +31,10 @@ impl Data {
                 index_shard::remove(log, id, global.stored_as);
             }
         }
+        if state.has_spanning_index {
+            // The fences of a range that has arrived, or of a group that was lost, are not here.
+            self.fences.raise_all(log.clock());
+        }
         self.collections.save(log, state);
         log.count_operation();
     }

@@ -32,7 +32,8 @@ impl<'a> UniqueKey<'a> {
     /// The key, if the plan reads no other.
     pub(crate) fn sought_by(collection: CollectionId, plan: &'a Plan, index: &'a Index) -> Option<Self> {
         let [range] = &plan.ranges[..] else { return None };
-        let is_one_key = plan.listed && index.spec.is_unique() && !index.state.multikey;
+        // An orphan, or a move's copy, may still have a spanning index's key after another document has taken it.
+        let is_one_key = plan.listed && index.spec.is_unique() && !index.state.multikey && !index.spans_groups;
         (is_one_key && *range == KeyRange::prefixed(range.start.clone())).then_some(Self {
             collection,
             index,

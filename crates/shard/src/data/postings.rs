@@ -1,7 +1,7 @@
 //! An index shard's answers to posts and lookups; see `global`.
 
 use waybill_document::Code;
-use waybill_protocol::{Entries, Lookup, Post, Rule};
+use waybill_protocol::{Entries, Lookup, Post, PostGains, Rivals, Rule};
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, disk_full, fail};
@@ -24,6 +24,34 @@ impl Data {
         }
         env.charge(post.postings.len());
         Ok(())
+    }
+
+    /// It reads all that it needs from `cached` before it writes.
+    pub(crate) fn post_gains(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        store: &dyn Store,
+        cached: &dyn Store,
+        post: &PostGains,
+    ) -> Result<Rivals> {
+        let collection = self.collections.routed(log, post.collection)?;
+        let global = collection.global_index(post.generation);
+        let global = global.ok_or_else(|| fail(Code::IndexNotFound, "there is no such global index"))?;
+        let (mut shard_keys, mut postings) = (Vec::new(), Vec::new());
+        for same_key in post.entries.chunk_by(|a, b| a.key == b.key) {
+            for entry in same_key {
+                let (rivals, is_posted) =
+                    index_shard::rivals(log.view(cached), collection.id(), global.stored_as, entry)?;
+                // Those of one request have one ticket, so each must check the others.
+                shard_keys.push(rivals.filter(|_| same_key.len() == 1));
+                postings.extend((!is_posted).then(|| global.posting_of(entry.clone())));
+            }
+        }
+        self.post(env, log, store, &Post { collection: post.collection, postings })?;
+        env.charge(post.entries.len());
+        log.observe(post.floor);
+        Ok(Rivals { ticket: log.tick(env), shard_keys })
     }
 
     pub(crate) fn look_up(

@@ -275,7 +275,8 @@ fn build_step(
                 if txns.locks().check_free(LockKey::unique(&entry), None).is_err() {
                     return Ok(stop_here());
                 }
-                match other_holder(log.view(store), &entry, None, Timestamp::MAX, |_| Ok(true)) {
+                let counts = |it: &_| Ok(!index.spans_groups || data.is_owned(log.view(store), collection, it)?);
+                match other_holder(log.view(store), &entry, None, Timestamp::MAX, counts) {
                     Ok(holder) if holder.document.is_none() => {}
                     Err(Halt::Store(error)) => return Err(error),
                     Err(_) => return Ok(stop_here()),

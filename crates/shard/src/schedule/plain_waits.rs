@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{NodeMessage, Request, Stall, Write, WriteScope};
+use waybill_protocol::{CheckKeys, GlobalRequest, NodeMessage, Request, Stall, Write, WriteScope};
 
 use crate::log::Log;
 use crate::schedule::task::Task;
@@ -12,7 +12,11 @@ pub(super) const REPORTED_AFTER: Duration = Duration::from_millis(10);
 
 /// Does nothing for any other kind of request, or for one that has been reported already.
 pub(super) fn report(log: &mut Log, task: &Task) {
-    if let Request::Write(Write { scope: WriteScope::Alone { .. } | WriteScope::Claiming { .. }, .. }) = task.request
+    if let Request::Write(Write {
+        scope: WriteScope::Alone { .. } | WriteScope::Claiming { .. } | WriteScope::Cleared { .. },
+        ..
+    })
+    | Request::Global(GlobalRequest::CheckKeys(CheckKeys { transaction: None, .. })) = task.request
         && !task.is_wait_reported.replace(true)
     {
         log.notify(task.link, NodeMessage::Queued { id: task.id, stall: Stall::Waiting });

@@ -13,7 +13,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 
-use waybill_protocol::{CommitRequest, Instant, Request, Term};
+use waybill_protocol::{CommitRequest, GlobalRequest, Instant, Request, Term};
 use waybill_storage::{Miss, Rows, Scan, Store, StoreError, Table};
 
 use crate::base::halt::Halt;
@@ -140,7 +140,9 @@ impl Parks {
     fn allow_another(&mut self, request: &Request) -> bool {
         let statements = match request {
             Request::Read(_) | Request::Commit(CommitRequest::Claim(_)) => 1,
-            Request::Changes(_) => 1,
+            Request::Changes(_) | Request::Global(GlobalRequest::ListKeys(_)) => 1,
+            Request::Global(GlobalRequest::PostGains(post)) => post.entries.len(),
+            Request::Global(GlobalRequest::CheckKeys(check)) => check.keys.len(),
             Request::Write(write) => write.statements.len(),
             _ => 0,
         };

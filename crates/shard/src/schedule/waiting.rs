@@ -186,7 +186,7 @@ pub(super) fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
     match request {
         Request::Write(write) => match write.scope {
             WriteScope::Transaction { participation, age, .. } => Some((participation.attempt, age)),
-            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => None,
+            WriteScope::Alone { .. } | WriteScope::Claiming { .. } | WriteScope::Cleared { .. } => None,
         },
         _ => None,
     }

@@ -1,15 +1,17 @@
 //! Serving the requests that are about no one collection's documents: global indexes, epochs, clocks and enrolment.
 
-use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, VersionGate, request};
+use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Instant, Reply, Rule, VersionGate, request};
 use waybill_storage::Store;
 
-use crate::base::halt::Result;
+use crate::base::halt::{Halt, Result};
+use crate::base::wait::Progress;
 use crate::data::{Data, known_groups, restores, version};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::log::safety::Safety;
 use crate::migration::Migrations;
+use crate::serve::spanning;
 use crate::txn::{Transactions, Waiters, one_round};
 
 pub(super) fn serve_cluster(
@@ -79,8 +81,13 @@ pub(super) fn serve_global(
     env: &mut Env,
     log: &mut Log,
     data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
     store: &dyn Store,
+    cached: &dyn Store,
     request: &GlobalRequest,
+    arrived: Instant,
+    progress: &mut Progress,
 ) -> Result<(Reply, Safety)> {
     Ok(match request {
         GlobalRequest::Post(post) => {
@@ -94,6 +101,23 @@ pub(super) fn serve_global(
                 if is_fresh && Rule::ConfirmIndexShard.holds() { Safety::FreshlySeen } else { Safety::Seen },
             )
         }
+        GlobalRequest::PostGains(post) => {
+            (Reply::Rivals(data.post_gains(env, log, store, cached, post).map_err(Halt::contained)?), Safety::Logged)
+        }
+        GlobalRequest::CheckKeys(check) => {
+            let errors = spanning::check_keys(env, log, data, txns, cached, check, arrived).map_err(Halt::contained)?;
+            // A key that a deposed primary finds free stays so for every earlier ticket, but one that it finds taken may not be.
+            let safety = if errors.iter().any(Option::is_some) { Safety::FreshlySeen } else { Safety::Seen };
+            (Reply::Duplicates(errors), safety)
+        }
+        GlobalRequest::SealIndex(seal) => {
+            spanning::seal(env, log, data, txns, waiters, seal, progress)?;
+            (Reply::Done, Safety::Fresh)
+        }
+        GlobalRequest::ListKeys(list) => (
+            Reply::Keys(spanning::list_keys(env, log, data, txns, cached, list).map_err(Halt::contained)?),
+            Safety::Logged,
+        ),
         GlobalRequest::TakeIndexTraffic(_) => (Reply::IndexTraffic(data.take_traffic()), Safety::Now),
         GlobalRequest::Whereabouts(request::Whereabouts(key)) => {
             (Reply::Whereabouts(data.whereabouts(*key)), Safety::Now)

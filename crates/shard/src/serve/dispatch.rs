@@ -90,7 +90,9 @@ fn serve(
             (Reply::Page(page), safety)
         }
         Request::Write(write) => match write.scope {
-            WriteScope::Alone { id, floor } | WriteScope::Claiming { id, floor } => {
+            WriteScope::Alone { id, floor }
+            | WriteScope::Claiming { id, floor }
+            | WriteScope::Cleared { id, floor, .. } => {
                 if matches!(write.scope, WriteScope::Claiming { .. }) && !progress.is_claimed {
                     voting::claim_for_write(env, log, ledger, txns, scheduler, cached, id)?;
                     progress.is_claimed = true;
@@ -157,7 +159,9 @@ fn serve(
             define::serve_definition(env, log, data, txns, scheduler, migrations, jobs, store, request, progress)?
         }
         Request::Changes(request) => changes::serve_changes(env, log, data, txns, cached, request, progress)?,
-        Request::Global(request) => cluster::serve_global(env, log, data, store, request)?,
+        Request::Global(request) => {
+            cluster::serve_global(env, log, data, txns, scheduler, store, cached, request, task.arrived, progress)?
+        }
         Request::Cluster(request) => {
             cluster::serve_cluster(env, log, data, ledger, txns, scheduler, migrations, store, request)?
         }

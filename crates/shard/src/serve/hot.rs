@@ -101,9 +101,10 @@ fn holder(txns: &Transactions, attempt: Attempt, now: Instant) -> Option<Party> 
 
 fn waiter(task: &Task, now: Instant) -> Party {
     let (kind, id) = match &task.request {
-        Request::Write(Write { scope: WriteScope::Alone { id, .. } | WriteScope::Claiming { id, .. }, .. }) => {
-            ("write", Some(*id))
-        }
+        Request::Write(Write {
+            scope: WriteScope::Alone { id, .. } | WriteScope::Claiming { id, .. } | WriteScope::Cleared { id, .. },
+            ..
+        }) => ("write", Some(*id)),
         Request::Write(Write { scope: WriteScope::Transaction { participation, .. }, .. }) => {
             ("transaction", Some(participation.id))
         }

@@ -69,7 +69,7 @@ impl Transactions {
     ) -> Result<(), Wait> {
         let attempt = match write.scope {
             WriteScope::Transaction { participation, .. } => Some(participation.attempt),
-            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => None,
+            WriteScope::Alone { .. } | WriteScope::Claiming { .. } | WriteScope::Cleared { .. } => None,
         };
         let Some(since) = self.rights_of_way.held_since(write.collection.id, rank, env.now().instant) else {
             return Ok(());

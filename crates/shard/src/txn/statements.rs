@@ -9,7 +9,7 @@ use crate::base::halt::{Halt, Result, fail};
 use crate::base::wait::{LockKey, Wait};
 use crate::data::collections::CollectionState;
 use crate::data::edit::ROW_OVERHEAD_BYTES;
-use crate::data::global::unposted;
+use crate::data::global::{gains, unposted};
 use crate::env::Env;
 use crate::log::Log;
 use crate::txn::context::{Executed, Liberties};
@@ -116,6 +116,10 @@ impl Transactions {
         }
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.add_unposted(unposted(collection, edit.as_ref(), &write.posted)?);
+        if let Some(edit) = edit.as_ref().filter(|_| collection.has_spanning_index) {
+            let gains = gains(collection, edit, open.writes.edits.get(&edit.key))?;
+            open.add_unposted(gains.into_iter().map(|gain| gain.into_report(open.partial.len())).collect());
+        }
         let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
         open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
         if let Some(key) = unchanged

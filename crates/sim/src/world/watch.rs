@@ -95,12 +95,14 @@ impl World {
             RouterMessage::Request { request: Request::Commit(CommitRequest::Decide(_)), .. } => {
                 (Some(Stage::Decide), None)
             }
-            RouterMessage::Request { request: Request::Global(GlobalRequest::Post(_)), .. } => {
-                (Some(Stage::Post), Some(Path::Posted))
-            }
-            RouterMessage::Request { request: Request::Global(GlobalRequest::Lookup(_)), .. } => {
-                (Some(Stage::LookUp), Some(Path::LookedUp))
-            }
+            RouterMessage::Request {
+                request: Request::Global(GlobalRequest::Post(_) | GlobalRequest::PostGains(_)),
+                ..
+            } => (Some(Stage::Post), Some(Path::Posted)),
+            RouterMessage::Request {
+                request: Request::Global(GlobalRequest::Lookup(_) | GlobalRequest::CheckKeys(_)),
+                ..
+            } => (Some(Stage::LookUp), Some(Path::LookedUp)),
             RouterMessage::Request { request: Request::Definition(DefinitionRequest::Install(_)), .. } => {
                 (Some(Stage::Install), None)
             }

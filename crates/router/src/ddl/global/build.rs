@@ -74,19 +74,20 @@ impl Builder<'_> {
     /// Posts the entries of the documents that predate a generation, and makes it ready.
     pub(super) async fn fill(&self, generation: &GlobalIndex) -> Result<(), Cause> {
         let worker = self.worker;
-        let (collection, time) = loop {
+        let (collection, (time, entries_per_document)) = loop {
             let Some(route) = worker.load_ready(self.namespace).await? else { return Ok(()) };
             let Some(filling) = find(&route, generation).filter(|it| it.phase == Phase::Filling) else { return Ok(()) };
             worker.install_everywhere(route.entry()).await?;
             if let Some(time) = self.copy_predecessor(&route, generation).await? {
-                break (route.entry().id, time);
+                let earlier = route.entry().generations_of(generation.index).map(|it| it.entries_per_document);
+                break (route.entry().id, (time, earlier.max().unwrap_or(1)));
             }
-            if let Some(time) = Fault::unless_moved(self.post_all(&route, filling).await)? {
-                break (route.entry().id, time);
+            if let Some(filled) = Fault::unless_moved(self.post_all(&route, filling).await)? {
+                break (route.entry().id, filled);
             }
         };
         while let Some(route) = worker.load_ready(self.namespace).await?.filter(|it| it.entry().id == collection)
-            && let Some(next) = route.entry().publish_generation(generation, time)
+            && let Some(next) = route.entry().publish_generation(generation, time, entries_per_document)
         {
             if worker.store_entry(&next).await? {
                 tracing::info!(
@@ -100,11 +101,11 @@ impl Builder<'_> {
         self.review(&[]).await.map(drop)
     }
 
-    /// Returns the time that it read at. Every group demands postings by now, and a fresh read waits for what was
+    /// Returns the time that it read at, and `Generation::entries_per_document`. Every group demands postings by now, and a fresh read waits for what was
     /// prepared before, so any key gained later than that time has been posted by its writer.
     ///
     /// That held for any earlier fill too, so this one goes on from the `_id` that it reached.
-    async fn post_all(&self, route: &Arc<Route>, global: &GlobalRoute) -> Result<Timestamp, Fault> {
+    async fn post_all(&self, route: &Arc<Route>, global: &GlobalRoute) -> Result<(Timestamp, u32), Fault> {
         let shard_key = route.shard_key().ok_or(Fault::Moved)?;
         let generation = route.entry().generations.iter().find(|it| it.definition == global.definition);
         let filled_to = generation.and_then(|it| it.filled_to.as_ref());
@@ -117,11 +118,13 @@ impl Builder<'_> {
         let plan = ScanPlan::whole(rest, needed_fields(global, shard_key)?);
         let mut scan = Scan::open(&mut operation, route.clone(), plan).await?;
         let (mut pacer, step) = (self.worker.pacer(), self.worker.config().documents_per_fill_step);
-        let (mut postings, mut read) = (Vec::new(), 0);
+        let (mut postings, mut read, mut entries) = (Vec::new(), 0, 0);
         while Rule::FillBeforeReady.holds()
             && let Some((_, document)) = scan.next(&operation).await?
         {
-            postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
+            let own = global.definition.postings(&global.spec, shard_key, trusted(&document))?;
+            entries += own.iter().filter(|posting| posting.entry.is_some()).count() as u64;
+            postings.extend(own);
             read += 1;
             if postings.len() >= POSTINGS_AT_ONCE || read % step == 0 {
                 operation.poster.post(&operation, route, std::mem::take(&mut postings)).await?;
@@ -138,7 +141,7 @@ impl Builder<'_> {
             }
         }
         operation.poster.post(&operation, route, postings).await?;
-        Ok(operation.read_time)
+        Ok((operation.read_time, entries.div_ceil((read as u64).max(1)).clamp(1, u32::MAX.into()) as u32))
     }
 
     /// A generation that only changes the index shards need not read the documents: whatever was written without posting to it

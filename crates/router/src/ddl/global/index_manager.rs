@@ -8,8 +8,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{Circumstances, CollectionEntry, Phase, Withdrawal};
-use waybill_document::{Code, trusted};
+use waybill_catalog::{Circumstances, CollectionEntry, Generation, Phase, Withdrawal};
+use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, request};
 
 use super::account::Account;
@@ -58,18 +58,22 @@ impl IndexManager {
         let filter = if staying.len() >= groups_min {
             rawdoc! { "stage": "ready", "indexes.0": { "$exists": true }, "layout.ranges.1": { "$exists": true } }
         } else {
-            rawdoc! { "stage": "ready", "$or": [{ "indexes.spec.global": true }, { "generations.0": { "$exists": true } }] }
+            rawdoc! { "stage": "ready", "$or": [{ "indexes.spec.global": true }, { "generations.0": { "$exists": true } }, { "spanning": true }] }
         };
         let entries = worker.read_entries(None, filter).await?;
         let mut traffic = if entries.is_empty() { BTreeMap::new() } else { self.take_traffic(&staying).await };
         let mut accounts = std::mem::take(&mut self.accounts);
         for listed in entries {
             let Some(entry) = worker.whole_or_later(&listed).await? else { continue };
-            let mut verdict = None;
+            let (mut verdict, shard_key) = (None, entry.layout.pattern()?);
             for index in &entry.indexes {
                 let (key, now) = ((entry.id, index.id), worker.now().instant);
                 let is_global = entry.generations_of(index.id).next().is_some();
-                if !is_global && index.withdrawal.is_none() || index.parsed()?.pinned_global().is_some() {
+                // A spanning index's entries save its writes far more than they cost.
+                let is_kept = |spec: IndexSpec| {
+                    spec.pinned_global().is_some() || shard_key.as_ref().is_some_and(|key| spec.spans_groups(key))
+                };
+                if !is_global && index.withdrawal.is_none() || is_kept(index.parsed()?) {
                     continue;
                 }
                 let account = self.accounts.entry(key).or_insert(accounts.remove(&key).unwrap_or(Account::new(now)));
@@ -153,8 +157,11 @@ async fn worn_generations(worker: &Ddl, entry: &CollectionEntry) -> Result<Vec<I
             .into_iter()
             .for_each(|(generation, count)| *postings.entry(generation).or_default() += count);
     }
-    let is_ready =
-        |id| entry.generations.iter().any(|it| it.definition.generation == id && matches!(it.phase, Phase::Ready(_)));
-    let is_worn = |count: u64| count.saturating_sub(worker.config().stale_entries_min) / 2 > documents;
-    Ok(postings.into_iter().filter(|&(id, count)| is_ready(id) && is_worn(count)).map(|(id, _)| id).collect())
+    let is_worn = |generation: &&Generation| {
+        let count = postings.get(&generation.definition.generation).copied().unwrap_or(0);
+        let live = documents.saturating_mul(generation.entries_per_document.into());
+        matches!(generation.phase, Phase::Ready(_))
+            && count.saturating_sub(worker.config().stale_entries_min) / 2 > live
+    };
+    Ok(entry.generations.iter().filter(is_worn).map(|it| it.definition.generation).collect())
 }

@@ -29,7 +29,10 @@ impl Scan {
         if is_fresh {
             operation.renew_epoch();
         }
-        let scan = match operation.worker.paced(|| operation.lookup_key(&route, &plan, targets.len())).await {
+        // A spanning index costs no more than a location hint, and is never wrong.
+        let is_sure = || Narrowing::by_unique_keys(&route, &plan.query, first_time(operation), &targets).is_some();
+        let key = || operation.lookup_key(&route, &plan, targets.len()).filter(|_| !is_sure());
+        let scan = match operation.worker.paced(key).await {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await?,
             None => Self::open_among(operation, route, plan, &targets).await?,
         };

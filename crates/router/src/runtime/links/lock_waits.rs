@@ -4,7 +4,9 @@
 //! and each request that is polled in between is the command's.
 
 use smallvec::SmallVec;
-use waybill_protocol::{Change, GroupId, Request, RequestId, RouterMessage, Timestamp, Write, WriteScope};
+use waybill_protocol::{
+    Change, CheckKeys, GlobalRequest, GroupId, Request, RequestId, RouterMessage, Timestamp, Write, WriteScope,
+};
 
 use super::Links;
 use crate::error::Cause;
@@ -49,13 +51,16 @@ impl Links {
     /// For a request that has just been polled, and that its group has said is waiting for a lock.
     pub(super) fn look_at_waiter(&mut self, id: RequestId) {
         let Some(flight) = self.flights.get(id) else { return };
-        let RouterMessage::Request { request: Request::Write(Write { scope, statements, .. }), .. } = &flight.message
-        else {
-            return;
-        };
-        let wait = match *scope {
-            WriteScope::Transaction { age, .. } => LockWait::Transaction { age },
-            WriteScope::Alone { .. } | WriteScope::Claiming { .. } => LockWait::Write,
+        let RouterMessage::Request { request, .. } = &flight.message else { return };
+        let (wait, statements) = match request {
+            Request::Write(Write { scope: WriteScope::Transaction { age, .. }, statements, .. }) => {
+                (LockWait::Transaction { age: *age }, &statements[..])
+            }
+            Request::Write(Write { statements, .. }) => (LockWait::Write, &statements[..]),
+            Request::Global(GlobalRequest::CheckKeys(CheckKeys { transaction: None, .. })) => {
+                (LockWait::Write, &[][..])
+            }
+            _ => return,
         };
         let is_read = statements.first().is_some_and(|first| matches!(first.change, Change::Lock { .. }));
         let group = flight.group;

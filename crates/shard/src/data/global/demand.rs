@@ -19,7 +19,7 @@ pub(crate) fn unposted(
     // A generation that was filled while it was an orphan has passed it by.
     let before = || before.body.as_ref().filter(|body| collection.shows(body, Timestamp::MAX));
     for global in collection.definition.global_indexes.iter().filter(|_| Rule::DemandPostings.holds()) {
-        let Some(index) = collection.index(global.index) else { continue };
+        let Some(index) = collection.index(global.index).filter(|index| !index.spans_groups) else { continue };
         let postings = |body: &[u8]| global.postings(&index.spec, shard_key, trusted(body));
         let had = before().and_then(|before| postings(before).ok()).unwrap_or_default();
         let is_missing = |posting: &Posting| {

@@ -22,6 +22,8 @@ const ENTRIES_MAX: u32 = 1024;
 /// For each entry that a lookup wants.
 const NEWCOMERS_MAX: usize = 3;
 const RANGES_MAX: usize = 256;
+/// A key that has been posted with more shard keys than this is checked in every group.
+const RIVALS_MAX: usize = 32;
 
 /// What an index shard knows of one generation, beside its entries.
 #[derive(Default, Serialize, Deserialize)]
@@ -97,6 +99,31 @@ pub(crate) fn look_up(
         }
     }
     Ok(Some(Entries { entries, next: None, time }))
+}
+
+/// The other shard keys that this digested entry's key has been posted with, if they are few and known. Also whether it is there itself.
+pub(crate) fn rivals(
+    view: View<'_>,
+    collection: CollectionId,
+    stored_as: IndexId,
+    entry: &GlobalEntry,
+) -> Result<(Option<Vec<Bytes>>, bool)> {
+    let prefix = index_prefix(collection, stored_as);
+    let start = &[&prefix, &entry.key[..]].concat();
+    let mut rows =
+        view.scan(Scan { table: Table::Indexes, start, end: &prefix_end(start), reverse: false, one_document: false });
+    let (mut rivals, mut is_posted) = (Vec::new(), false);
+    while rows.advance()? {
+        let other = entry_of(&rows.key()[prefix.len()..]).ok_or_else(|| damaged("a global index's entry"))?;
+        if !other.has_shard_key() || rivals.len() >= RIVALS_MAX {
+            return Ok((None, is_posted));
+        } else if other == *entry {
+            is_posted = true;
+        } else {
+            rivals.push(other.shard_key);
+        }
+    }
+    Ok((Some(rivals), is_posted))
 }
 
 pub(crate) fn remove(log: &mut Log, collection: CollectionId, stored_as: IndexId) {

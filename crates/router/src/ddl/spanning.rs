@@ -1,0 +1,116 @@
+//! The end of a spanning index's build: showing that no two groups had one key before writes were kept from that.
+//!
+//! Invariant: once every group has been sealed, no write can make a duplicate. So only the keys that are older need be compared,
+//! and no snapshot is held. Two that have both lasted since then were duplicates at that time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use waybill_catalog::{CollectionEntry, Route};
+use waybill_document::{Code, FilterCache, KeyPattern};
+use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp, VersionGate};
+
+use super::Ddl;
+use crate::error::{Cause, Fault};
+use crate::operation::{Operation, Scope};
+use crate::runtime::try_join_all;
+
+/// One group's keys, in order.
+struct Listing {
+    group: GroupId,
+    keys: VecDeque<Bytes>,
+    /// Absent once all have been fetched.
+    resume: Option<Bytes>,
+}
+
+impl Ddl {
+    /// Comes before a change after which the entry would have this shard key. A group of format 31 would not clear its writes.
+    pub(super) async fn admit_spanning(&self, next: &CollectionEntry, shard_key: &KeyPattern) -> Result<(), Cause> {
+        match next.spanning_indexes(shard_key, &FilterCache::default())?.first() {
+            Some(index) if !self.is_open(VersionGate::SPANNING_INDEXES).await? => {
+                let name = index.spec.name();
+                let message =
+                    format!("the unique index {name} would span groups, which needs the upgrade to be finalised");
+                Err(Cause::new(Code::CannotCreateIndex, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For a build that every group has finished. Gives the error that names a duplicate, if it has any.
+    pub(super) async fn find_duplicate_across_groups(
+        &self,
+        entry: &CollectionEntry,
+        build: &[IndexId],
+    ) -> Result<Option<Cause>, Cause> {
+        let Some(shard_key) = entry.layout.pattern()? else { return Ok(None) };
+        for index in
+            entry.spanning_indexes(&shard_key, &FilterCache::default())?.iter().filter(|it| build.contains(&it.id))
+        {
+            while let Some(route) = self.load_same(entry).await?.filter(|it| it.entry().building().contains(&index.id))
+            {
+                match Fault::unless_moved(self.operation(Scope::Plain).compare_keys(&route, index.id).await)? {
+                    Some(None) => break,
+                    Some(duplicate) => return Ok(duplicate),
+                    None => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Operation {
+    async fn compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
+        let floor = self.worker.tick();
+        let seal = |&group| self.ask(route, group, SealIndex { collection: route.reference(group), index, floor });
+        try_join_all(route.groups().iter().map(seal)).await?;
+        let since = self.worker.tick();
+        let unread = |&group| Listing { group, keys: VecDeque::new(), resume: Some(Bytes::new()) };
+        let mut listings: Vec<_> = route.groups().iter().map(unread).collect();
+        while listings.len() > 1 {
+            let latest = self.worker.routes().get(&route.entry().namespace).filter(|it| it.places_like(route));
+            let route = latest.as_ref().unwrap_or(route);
+            let empty = listings.iter_mut().filter(|listing| listing.keys.is_empty());
+            try_join_all(empty.map(|listing| self.fetch_keys(route, index, since, listing))).await?;
+            listings.retain(|listing| !listing.keys.is_empty());
+            let Some(known_through) = listings.iter().filter_map(|it| it.keys.back()).min().cloned() else { break };
+            let mut keys = Vec::new();
+            for Listing { group, keys: listed, .. } in &mut listings {
+                keys.extend(
+                    listed.drain(..listed.partition_point(|key| *key <= known_through)).map(|key| (key, *group)),
+                );
+            }
+            keys.sort();
+            for pair in keys.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
+                let ((key, group), time) = (pair[0].clone(), Timestamp::ZERO);
+                let keys = vec![CheckedKey { index, key, ticket: time }];
+                let check = CheckKeys { collection: route.reference(group), keys, time, transaction: None };
+                // If it has been given up since, that is as good as before the build.
+                if let Some(error) = self.ask(route, group, check).await?.1.pop().flatten() {
+                    return Ok(Some(error));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// It leaves the listing empty only at its end.
+    async fn fetch_keys(
+        &self,
+        route: &Arc<Route>,
+        index: IndexId,
+        since: Timestamp,
+        listing: &mut Listing,
+    ) -> Result<(), Fault> {
+        while listing.keys.is_empty()
+            && let Some(resume) = listing.resume.take()
+        {
+            let list = ListKeys { collection: route.reference(listing.group), index, since, resume };
+            let (_, page) = self.ask(route, listing.group, list).await?;
+            (listing.keys, listing.resume) = (page.keys.into(), page.resume);
+        }
+        Ok(())
+    }
+}
