@@ -136,12 +136,14 @@ def test_a_router_does_not_go_by_the_default_of_a_dropped_collection(cluster, db
 
 
 @pytest.mark.waybill_only
-def test_a_sharded_collection_cannot_keep_a_collated_key_unique(db):
-    with fails(67, mentioning="simple collation"):
-        shard(db.users, {"login": 1}).create_index("login", name="caseless", unique=True, collation=CASELESS)
+def test_a_sharded_collection_keeps_a_collated_shard_key_unique(db):
+    shard(db.users, {"login": "hashed"}).create_index("login", name="caseless", unique=True, collation=CASELESS)
     db.others.create_index("login", unique=True, collation=CASELESS)
-    with fails(72, mentioning="simple collation"):
-        shard(db.others, {"login": 1})
+    for users in (db.users, shard(db.others, {"login": "hashed"})):
+        users.insert_one({"login": "ada"})
+        for spelling in ("Ada", "aDa", "adA", "ADA"):
+            with fails(11000):
+                users.insert_one({"login": spelling})
 
 
 @pytest.mark.parametrize(

@@ -121,15 +121,10 @@ def test_a_unique_index_is_not_built_over_duplicates(db):
 
 
 @pytest.mark.waybill_only
-def test_uniqueness_across_groups_needs_the_shard_key(db):
+def test_uniqueness_across_groups_by_the_shard_key(db):
     stock = shard(db.stock, {"warehouse": "hashed"})
-    with fails(67):
-        stock.create_index("item", unique=True)
     with fails(197):
         stock.create_index("_id", unique=True)
-    db.orders.create_index("number", unique=True)
-    with fails(72):
-        shard(db.orders, {"customer": "hashed"})
     stock.create_index([("warehouse", 1), ("item", 1)], unique=True)
     stock.insert_many({"warehouse": warehouse, "item": "nails"} for warehouse in range(20))
     with pytest.raises(DuplicateKeyError):

@@ -35,6 +35,7 @@ KINDS = {
 }
 INDEXES = {
     "unique": {"key": {"k": 1, "u": 1}, "unique": True, "collation": SIMPLE},
+    "spanning": {"key": {"u": 1, "serial": 1}, "unique": True},
     "prepared": {"key": {"k": 1, "u": 1}, "collation": SIMPLE},
     "ttl": {"key": {"due": 1}, "expireAfterSeconds": 0},
     "global": {"key": {"n": 1}, "global": True, "collation": SIMPLE},
@@ -58,7 +59,7 @@ def key(number):
 
 
 def document(number, **fields):
-    return {"_id": f"d{number}", "k": key(number), "u": 0, "at": LATER, "due": LATER, **marked(0), **fields}
+    return {"_id": f"d{number}", "k": key(number), "serial": number, "u": 0, "at": LATER, "due": LATER, **marked(0), **fields}
 
 
 def named(number):
@@ -100,7 +101,7 @@ class Case:
             return session.with_transaction(write)
 
     def refuses_duplicate(self, write):
-        if self.index in ("unique", "prepared"):
+        if self.index in ("unique", "spanning", "prepared"):
             with pytest.raises(OperationFailure) as caught:
                 self.run(write)
             assert code_of(caught.value) == DUPLICATE, caught.value
@@ -110,6 +111,8 @@ class Case:
             self.model[f"d{number}"] = self.model.get(f"d{number}", document(number)) | fields
 
     def check(self):
+        for number in range(0, COUNT, 200) if self.index == "spanning" else []:
+            self.refuses_duplicate(lambda it, number=number: self.things.insert_one({**self.model["d1"], "_id": "y", "k": key(number)}, session=it))
         for things in (self.things, self.others):
             found = list(things.find())
             assert len(found) == len(self.model) == things.count_documents({})
@@ -141,7 +144,7 @@ def racing_upserts(case):
 
     with ThreadPoolExecutor(RACERS) as pool:
         list(pool.map(race, range(RACERS)))
-    case.refuses_duplicate(lambda it: case.things.update_one({"_id": "x", "k": key(1)}, {"$set": {"u": 0, "at": LATER}}, upsert=True, session=it))
+    case.refuses_duplicate(lambda it: case.things.update_one({"_id": "x", "k": key(1)}, {"$set": {"u": 0, "serial": 1, "at": LATER}}, upsert=True, session=it))
 
 
 @among(WRITES)
@@ -197,7 +200,7 @@ def new_shard_key(case):
         fields = {"k": key(9000 + number), **marked(1)}
         assert case.run(lambda it, number=number, fields=fields: case.things.update_one(named(number), {"$set": fields}, session=it)).modified_count == 1
         case.expect([number], **fields)
-    case.refuses_duplicate(lambda it: case.things.update_one(named(9), {"$set": {"k": key(900)}}, session=it))
+    case.refuses_duplicate(lambda it: case.things.update_one(named(9), {"$set": {"k": key(900), "serial": 900}}, session=it))
 
 
 @among(EVENTS)

@@ -129,12 +129,12 @@ def test_refused_features_are_counted_by_name_and_logged_sparingly(watched):
             client.test.command("mapReduce", "users")
         client.admin.command("shardCollection", "test.bookings", key={"customer": "hashed"})
         with fails(67):
-            client.test.bookings.create_index("tracking", unique=True)
+            client.test.bookings.create_index("tracking", prepareUnique=True)
         with fails(238):
             client.test.command("createIndexes", "bookings", indexes=[{"key": {"_id": 1}, "name": "_id_", "global": True}])
         client.test.bookings.drop()
         counts = {it["feature"]: it["count"] for it in client.admin.command("serverStatus")["refusedFeatures"]}
-    once = ["$where", "dates in free form", "the command mapReduce", "a unique index across shards", "a global index on _id"]
+    once = ["$where", "dates in free form", "the command mapReduce", "prepareUnique or a conversion across shards", "a global index on _id"]
     assert counts == {"the index option bucketSize": 3, **dict.fromkeys(once, 1)}
     for feature, count in counts.items():
         assert value(watched.process("router-1"), "waybill_refused_features_total", feature=feature) == count

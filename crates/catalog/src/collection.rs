@@ -439,7 +439,7 @@ impl CollectionEntry {
             document.append(cstr!("zoneRanges"), array_of(self.zone_ranges.iter().map(ZoneRange::to_document)));
         }
         // It is never read back, but the index manager searches by it.
-        if self.has_spanning_index() {
+        if !self.spanning_now().is_empty() {
             document.append(cstr!("spanning"), true);
         }
         if self.is_balancing_off {

@@ -130,10 +130,10 @@ impl CollectionEntry {
         (next.generations != self.generations).then_some(next)
     }
 
-    /// For an index shard that has lost its entries. `None` if all its generations are retiring already.
+    /// For a group that has lost its disks, or gone back to an old one. `None` if all its generations are retiring already.
     pub fn retire_generations_kept_by(&self, lost: GroupId) -> Option<Self> {
-        let mut next = self.redefined();
-        next.retire(|generation| generation.definition.index_shards.contains(&lost));
+        let (mut next, resting) = (self.redefined(), self.generations_resting_on(lost));
+        next.retire(|generation| resting.contains(&generation.definition.generation));
         (next.generations != self.generations).then_some(next)
     }
 

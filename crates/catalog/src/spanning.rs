@@ -4,7 +4,7 @@
 
 use bson::RawDocument;
 use waybill_document::{FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, field, trusted};
-use waybill_protocol::{Document, Gain, IndexId};
+use waybill_protocol::{Document, Gain, GlobalIndex, GroupId, IndexId};
 
 use crate::{CollectionEntry, IndexEntry, Route};
 
@@ -26,9 +26,22 @@ impl CollectionEntry {
         Ok(spanning)
     }
 
-    pub(crate) fn has_spanning_index(&self) -> bool {
+    /// The generations that rest on this group's disk. An old one may bring back documents that a spanning index has no entries for.
+    pub fn generations_resting_on(&self, group: GroupId) -> Vec<IndexId> {
+        let rests = |it: &&GlobalIndex| {
+            it.index_shards.contains(&group) || self.is_spanning(it.index) && self.layout.groups().contains(&group)
+        };
+        self.generations.iter().map(|it| &it.definition).filter(rests).map(|it| it.generation).collect()
+    }
+
+    pub fn is_spanning(&self, index: IndexId) -> bool {
+        self.spanning_now().iter().any(|it| it.id == index)
+    }
+
+    /// A stored entry's key and specifications have all been parsed before.
+    pub(crate) fn spanning_now(&self) -> Vec<SpanningIndex> {
         let spanning = |key| self.spanning_indexes(&key, &FilterCache::default()).ok();
-        self.layout.pattern().ok().flatten().and_then(spanning).is_some_and(|it| !it.is_empty())
+        self.layout.pattern().ok().flatten().and_then(spanning).unwrap_or_default()
     }
 }
 

@@ -93,6 +93,7 @@ enum Chore {
     AdoptRemoval,
     Reconcile(GroupId),
     BuildIndexes(CollectionId),
+    CompareKeys(CollectionId, IndexId),
     SettleProvisional(CollectionId),
     Shard(CollectionId),
     ReviewGlobalIndexes(CollectionId),

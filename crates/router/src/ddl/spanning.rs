@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waybill_catalog::{CollectionEntry, Route};
-use waybill_document::{Code, FilterCache, KeyPattern};
+use waybill_document::{Code, FilterCache, KeyPattern, trusted};
 use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp, VersionGate};
 
-use super::Ddl;
+use super::{Chore, Ddl};
 use crate::error::{Cause, Fault};
 use crate::operation::{Operation, Scope};
 use crate::runtime::try_join_all;
@@ -44,17 +44,40 @@ impl Ddl {
         entry: &CollectionEntry,
         build: &[IndexId],
     ) -> Result<Option<Cause>, Cause> {
-        let Some(shard_key) = entry.layout.pattern()? else { return Ok(None) };
-        for index in
-            entry.spanning_indexes(&shard_key, &FilterCache::default())?.iter().filter(|it| build.contains(&it.id))
+        for &index in build {
+            if let Some(duplicate) = self.find_duplicate(entry, index, |now| now.building().contains(&index)).await? {
+                return Ok(Some(duplicate));
+            }
+        }
+        Ok(None)
+    }
+
+    /// For a group that has been vouched for. Its old disk may have documents whose keys have been taken elsewhere since.
+    pub(super) fn report_duplicates_across_groups(&self, entry: &CollectionEntry, index: IndexId) {
+        if !entry.is_spanning(index) {
+            return;
+        }
+        let entry = entry.clone();
+        self.start_chore(Chore::CompareKeys(entry.id, index), async move |worker| {
+            if worker.find_duplicate(&entry, index, |now| now.spec_of(index).is_some()).await?.is_some() {
+                let spec = entry.spec_of(index).unwrap_or_default();
+                tracing::error!(
+                    namespace = entry.namespace,
+                    index = trusted(&spec).get_str("name").unwrap_or_default(),
+                    "a vouched disk has brought back keys of a unique index that other groups have: delete the duplicates"
+                );
+            }
+            Ok(())
+        });
+    }
+
+    /// It gives up once the collection's entry is no longer wanted.
+    async fn find_duplicate(&self, entry: &CollectionEntry, index: IndexId, is_wanted: impl Fn(&CollectionEntry) -> bool) -> Result<Option<Cause>, Cause> {
+        while entry.is_spanning(index)
+            && let Some(route) = self.load_same(entry).await?.filter(|route| is_wanted(route.entry()))
         {
-            while let Some(route) = self.load_same(entry).await?.filter(|it| it.entry().building().contains(&index.id))
-            {
-                match Fault::unless_moved(self.operation(Scope::Plain).compare_keys(&route, index.id).await)? {
-                    Some(None) => break,
-                    Some(duplicate) => return Ok(duplicate),
-                    None => {}
-                }
+            if let Some(found) = Fault::unless_moved(self.operation(Scope::Plain).compare_keys(&route, index).await)? {
+                return Ok(found);
             }
         }
         Ok(None)

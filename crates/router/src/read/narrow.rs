@@ -15,7 +15,7 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, RawArrayBuf, rawdoc};
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{GlobalRoute, Groups, Phase, Route};
-use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
+use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, stored_key, trusted};
 use waybill_protocol::{
     Document, Entries, GlobalEntry, GroupId, IndexId, IndexShards, Lookup, Query, ReadTime, Rule, Timestamp,
 };
@@ -149,7 +149,7 @@ impl Narrowing {
             let is_few = (1..=targets.len().max(4) / GROUPS_PER_UNIQUE_KEY).contains(&plan.ranges.len());
             (plan.index.is_some() && plan.listed && is_few && plan.ranges.iter().all(is_whole_key)).then_some(())?;
             let value = |range: &KeyRange| {
-                let entry = GlobalEntry::digested(&range.start, &Document::new());
+                let entry = GlobalEntry::digested(&stored_key(&range.start), &Document::new());
                 let keys = KeyRange::prefixed(entry.key.to_vec());
                 Value { index_shards: definition.posting_of(entry).index_shards, ranges: vec![keys.clone()], keys }
             };

@@ -153,7 +153,7 @@ fn a_unique_index_that_cannot_be_built_is_removed_wherever_its_router_dies() {
         cluster
     };
     let mut cluster = set_up();
-    assert_eq!(cluster.run(0, unique(rawdoc! { "count": 1 })).unwrap_err().cause.code, Code::CannotCreateIndex);
+    assert_eq!(cluster.run(0, unique(rawdoc! { "count": 1 })).unwrap_err().cause.code, Code::DuplicateKey);
     assert_eq!(cluster.run(0, unique(rawdoc! { "site": 1, "count": 1 })).unwrap_err().cause.code, Code::DuplicateKey);
 
     let change = async |client| unique(rawdoc! { "site": 1, "count": 1 })(client).await;

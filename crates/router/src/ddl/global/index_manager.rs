@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{Circumstances, CollectionEntry, Generation, Phase, Withdrawal};
-use waybill_document::{Code, IndexSpec, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, request};
 
 use super::account::Account;
@@ -65,15 +65,13 @@ impl IndexManager {
         let mut accounts = std::mem::take(&mut self.accounts);
         for listed in entries {
             let Some(entry) = worker.whole_or_later(&listed).await? else { continue };
-            let (mut verdict, shard_key) = (None, entry.layout.pattern()?);
+            let mut verdict = None;
             for index in &entry.indexes {
                 let (key, now) = ((entry.id, index.id), worker.now().instant);
                 let is_global = entry.generations_of(index.id).next().is_some();
                 // A spanning index's entries save its writes far more than they cost.
-                let is_kept = |spec: IndexSpec| {
-                    spec.pinned_global().is_some() || shard_key.as_ref().is_some_and(|key| spec.spans_groups(key))
-                };
-                if !is_global && index.withdrawal.is_none() || is_kept(index.parsed()?) {
+                let is_kept = || Ok::<_, Cause>(index.parsed()?.pinned_global().is_some() || entry.is_spanning(index.id));
+                if !is_global && index.withdrawal.is_none() || is_kept()? {
                     continue;
                 }
                 let account = self.accounts.entry(key).or_insert(accounts.remove(&key).unwrap_or(Account::new(now)));
