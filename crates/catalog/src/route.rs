@@ -68,7 +68,8 @@ impl Route {
             Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::stored(&spec, &filters)? })
         };
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
-        let spanning_indexes = shard_key.as_ref().map(|key| entry.spanning_indexes(key, &filters)).transpose()?;
+        let whole_key = shard_key.as_ref().filter(|_| !entry.is_abridged);
+        let spanning_indexes = whole_key.map(|key| entry.spanning_indexes(key, &filters)).transpose()?;
         Ok(Self {
             spanning_indexes: spanning_indexes.unwrap_or_default(),
             lookup_fields,

@@ -72,7 +72,12 @@ impl Ddl {
     }
 
     /// It gives up once the collection's entry is no longer wanted.
-    async fn find_duplicate(&self, entry: &CollectionEntry, index: IndexId, is_wanted: impl Fn(&CollectionEntry) -> bool) -> Result<Option<Cause>, Cause> {
+    async fn find_duplicate(
+        &self,
+        entry: &CollectionEntry,
+        index: IndexId,
+        is_wanted: impl Fn(&CollectionEntry) -> bool,
+    ) -> Result<Option<Cause>, Cause> {
         while entry.is_spanning(index)
             && let Some(route) = self.load_same(entry).await?.filter(|route| is_wanted(route.entry()))
         {

@@ -62,6 +62,7 @@ mod reruns;
 mod reservations;
 mod riders;
 mod snapshots;
+mod spanning;
 mod streams;
 mod time_limits;
 mod transactions;

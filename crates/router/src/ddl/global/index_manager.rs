@@ -70,7 +70,8 @@ impl IndexManager {
                 let (key, now) = ((entry.id, index.id), worker.now().instant);
                 let is_global = entry.generations_of(index.id).next().is_some();
                 // A spanning index's entries save its writes far more than they cost.
-                let is_kept = || Ok::<_, Cause>(index.parsed()?.pinned_global().is_some() || entry.is_spanning(index.id));
+                let is_kept =
+                    || Ok::<_, Cause>(index.parsed()?.pinned_global().is_some() || entry.is_spanning(index.id));
                 if !is_global && index.withdrawal.is_none() || is_kept()? {
                     continue;
                 }

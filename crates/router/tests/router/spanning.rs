@@ -1,0 +1,201 @@
+//! Unique indexes that span groups: what they cost, and the races that are too narrow for the simulator's seeds to be relied on.
+
+use std::collections::BTreeSet;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{Clearance, GlobalRequest, GroupId, NEWEST_FORMAT, OLDEST_FORMAT, Request, Write, WriteScope};
+use waybill_router::*;
+
+use crate::changes::{die_at_every_step, on, put};
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+async fn create_index(operation: &mut Operation) -> Result<IndexesCreated> {
+    operation.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "seal": 1 }, "name": "seal", "unique": true })]).await
+}
+
+fn with_index() -> Cluster {
+    let mut cluster = Cluster::with_sites();
+    on(&mut cluster, 0, create_index).unwrap();
+    cluster.pass(200);
+    cluster
+}
+
+fn sealed(site: i32, seal: i32) -> bson::RawDocumentBuf {
+    rawdoc! { "_id": 1000 * site + seal, "site": site, "seal": seal }
+}
+
+fn hold_writes_to(cluster: &mut Cluster, held: u32) {
+    cluster.lose(move |group, request| match request {
+        Request::Write(_) if group == GroupId(held) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+}
+
+fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    on(cluster, 2, async move |it| it.move_range(STOCK, range, to).await).unwrap();
+}
+
+fn count(cluster: &mut Cluster, seal: i32) -> usize {
+    cluster.run(2, async move |client| client.find(find(rawdoc! { "seal": seal })).await).unwrap().len()
+}
+
+#[test]
+fn only_a_new_value_needs_a_second_group() {
+    let mut cluster = with_index();
+    for seal in 0..12 {
+        put(&mut cluster, 0, STOCK, sealed(1, 100 + seal)).unwrap();
+    }
+    let mut requests_of = |write: WriteOp| {
+        cluster.requests.clear();
+        assert_eq!(cluster.run(0, async |client| client.write(write).await).unwrap().matched, 1);
+        cluster.requests.iter().filter(|(group, _)| *group != GroupId::CATALOG).count()
+    };
+    let change = |fields| update(rawdoc! { "_id": 1, "site": 0 }, rawdoc! { "$set": fields }, false, false);
+    assert_eq!(requests_of(insert(sealed(0, 1))), 2);
+    assert_eq!(requests_of(change(rawdoc! { "seal": 1, "count": 1 })), 1);
+    assert_eq!(requests_of(change(rawdoc! { "seal": 2 })), 3);
+    let by_site = query(rawdoc! { "site": 0 });
+    assert_eq!(requests_of(WriteOp::Delete { query: by_site, multi: false, image: false }), 1);
+    for seal in 100..113 {
+        cluster.requests.clear();
+        assert_eq!(count(&mut cluster, seal), usize::from(seal < 112));
+        let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_) | Request::Global(_)));
+        assert!(BTreeSet::from_iter(asked.map(|(group, _)| *group).filter(|it| *it != GroupId::CATALOG)).len() <= 2);
+    }
+}
+
+#[test]
+fn a_write_that_was_cleared_and_then_overtaken_is_refused_wherever_its_fence_has_gone() {
+    let mishaps: [fn(&mut Cluster); 3] = [|_| {}, |it| it.elect(GroupId(0)), |it| move_site(it, 0, "g2")];
+    for mishap in mishaps {
+        let mut cluster = with_index();
+        hold_writes_to(&mut cluster, 0);
+        let slow = cluster.start(0, async |client| client.write(insert(sealed(0, 7))).await);
+        cluster.pass(20);
+        put(&mut cluster, 1, STOCK, sealed(1, 7)).unwrap();
+        mishap(&mut cluster);
+        cluster.heal();
+        assert_eq!(cluster.finish(slow).unwrap_err().cause.code, Code::DuplicateKey);
+    }
+}
+
+#[test]
+fn a_transaction_does_not_pass_over_a_rival_whose_range_has_left_its_group() {
+    for seal in 0..6 {
+        let mut cluster = with_index();
+        move_site(&mut cluster, 1, "g0");
+        cluster.pass(200);
+        put(&mut cluster, 0, STOCK, sealed(0, 999)).unwrap();
+        // Its statement has run, and it has posted nothing.
+        cluster.lose(|_, request| match request {
+            Request::Global(GlobalRequest::PostGains(_)) => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let slow = cluster.start(0, async move |client| {
+            client.in_transaction(id(1)).write(insert(sealed(0, seal))).await?;
+            client.worker.commit_transaction(id(1), None, None).await
+        });
+        cluster.pass(20);
+        cluster.paused = Some(0);
+        cluster.heal();
+        move_site(&mut cluster, 1, "g1");
+        let rival = cluster.start(1, async move |client| client.write(insert(sealed(1, seal))).await);
+        cluster.pass(20);
+        cluster.paused = None;
+        let outcomes = [cluster.finish(slow).is_ok(), cluster.finish(rival).is_ok()];
+        assert_eq!((outcomes.iter().filter(|it| **it).count(), count(&mut cluster, seal)), (1, 1));
+    }
+}
+
+/// The last document that g0 indexes has the seal 999.
+fn with_a_long_build_ahead() -> Cluster {
+    let mut cluster = Cluster::with_sites();
+    let writes = (700..1000).map(|seal| insert(sealed(0, seal))).collect();
+    cluster.run(1, async |client| client.write_all(writes, false).await).unwrap();
+    cluster.elect_with_turns_of(GroupId(0), 20);
+    cluster
+}
+
+#[test]
+fn a_write_that_was_cleared_by_half_an_index_does_not_follow_its_build() {
+    let mut was_cleared = false;
+    for steps in 0..20 {
+        let mut cluster = with_a_long_build_ahead();
+        let build = cluster.start(0, async |client| create_index(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        hold_writes_to(&mut cluster, 1);
+        cluster.restart_router(1);
+        let late = cluster.start(1, async |client| client.write(insert(sealed(1, 999))).await);
+        let in_transaction = cluster.write_in(2, id(1), vec![insert(sealed(2, 999))]);
+        cluster.finish(build).unwrap();
+        was_cleared |= in_transaction.is_ok()
+            && cluster.requests.iter().any(|(_, request)| {
+                let Request::Write(Write { scope: WriteScope::Cleared { clearances, .. }, .. }) = request else {
+                    return false;
+                };
+                matches!(clearances[..], [(_, Clearance::Free(_))])
+            });
+        cluster.heal();
+        assert!(cluster.commit(2, id(1), in_transaction.ok()).is_err());
+        assert_eq!(cluster.finish(late).unwrap_err().cause.code, Code::DuplicateKey);
+    }
+    assert!(was_cleared, "no check came early enough to miss the document");
+}
+
+#[test]
+fn a_build_ends_as_its_documents_say_wherever_its_router_dies() {
+    for second_seal in [7, 8] {
+        let set_up = || {
+            let mut cluster = Cluster::with_sites();
+            [sealed(0, 7), sealed(2, second_seal)].into_iter().for_each(|it| put(&mut cluster, 2, STOCK, it).unwrap());
+            cluster
+        };
+        die_at_every_step(set_up, create_index, |cluster| {
+            let built = on(cluster, 2, create_index).map(drop);
+            // It may have met the dead router's build just as that was failing.
+            assert!(matches!(
+                (second_seal, &built),
+                (7, Err(Code::DuplicateKey | Code::IndexBuildAborted)) | (8, Ok(()))
+            ));
+            assert_eq!(
+                put(cluster, 2, STOCK, sealed(1, 7)),
+                if built.is_ok() { Err(Code::DuplicateKey) } else { Ok(()) }
+            );
+        });
+    }
+}
+
+#[test]
+fn an_index_shard_that_is_vouched_for_on_an_old_disk_frees_no_value() {
+    let mut cluster = with_index();
+    let old = cluster.store_of(GroupId(1));
+    (0..12).for_each(|seal| put(&mut cluster, 0, STOCK, sealed(0, seal)).unwrap());
+    cluster.vouch_for(GroupId(1), old);
+    for seal in 0..12 {
+        assert_eq!(
+            (put(&mut cluster, 0, STOCK, sealed(2, seal)), count(&mut cluster, seal)),
+            (Err(Code::DuplicateKey), 1)
+        );
+    }
+}
+
+#[test]
+fn no_index_spans_groups_until_an_upgrade_is_finalised() {
+    let mut cluster = Cluster::new(0);
+    cluster.members_format = OLDEST_FORMAT;
+    cluster.add_group(0);
+    cluster.members_format = NEWEST_FORMAT;
+    let shard = |cluster: &mut Cluster, namespace: &'static str| {
+        on(cluster, 0, async move |it| it.shard_collection(namespace, bytes(rawdoc! { "site": 1 }), false).await)
+    };
+    on(&mut cluster, 0, create_index).unwrap();
+    assert_eq!(shard(&mut cluster, STOCK), Err(Code::CannotCreateIndex));
+    on(&mut cluster, 0, async |it| it.drop_indexes(STOCK, IndexChoice::All).await).unwrap();
+    shard(&mut cluster, STOCK).unwrap();
+    assert_eq!(on(&mut cluster, 0, create_index).map(drop), Err(Code::CannotCreateIndex));
+    assert_eq!(on(&mut cluster, 0, async |it| it.finalize_upgrade(NEWEST_FORMAT.into()).await), Ok(true));
+    on(&mut cluster, 0, create_index).unwrap();
+}
