@@ -1223,7 +1223,7 @@ fn sharding_follows_its_collection_to_a_new_name() {
 fn sharding_that_a_rival_overtakes_leaves_no_index() {
     let rivals: [fn(&mut Cluster) -> bool; 2] = [
         |cluster| {
-            let unique_site = bytes(rawdoc! { "key": { "site": 1 }, "name": "site", "unique": true });
+            let unique_site = bytes(rawdoc! { "key": { "site": 1 }, "name": "site", "prepareUnique": true });
             on(cluster, 1, async |it| it.create_indexes(A, vec![unique_site]).await).is_ok()
         },
         |cluster| on(cluster, 1, async |it| it.shard_collection(A, bytes(rawdoc! { "site": 1 }), false).await).is_ok(),

@@ -1,6 +1,8 @@
 //! Unique indexes that span groups: what they cost, and the races that are too narrow for the simulator's seeds to be relied on.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use bson::rawdoc;
 use waybill_document::Code;
@@ -110,10 +112,10 @@ fn a_transaction_does_not_pass_over_a_rival_whose_range_has_left_its_group() {
     }
 }
 
-/// The last document that g0 indexes has the seal 999.
+/// The last documents that g0 indexes have the seals 998 and 999.
 fn with_a_long_build_ahead() -> Cluster {
     let mut cluster = Cluster::with_sites();
-    let writes = (700..1000).map(|seal| insert(sealed(0, seal))).collect();
+    let writes = (0..1000).map(|seal| insert(sealed(0, seal))).collect();
     cluster.run(1, async |client| client.write_all(writes, false).await).unwrap();
     cluster.elect_with_turns_of(GroupId(0), 20);
     cluster
@@ -121,28 +123,31 @@ fn with_a_long_build_ahead() -> Cluster {
 
 #[test]
 fn a_write_that_was_cleared_by_half_an_index_does_not_follow_its_build() {
-    let mut was_cleared = false;
+    let mut were_both_cleared = false;
     for steps in 0..20 {
         let mut cluster = with_a_long_build_ahead();
         let build = cluster.start(0, async |client| create_index(&mut client.begin().await?).await);
         cluster.pass(steps);
-        hold_writes_to(&mut cluster, 1);
-        cluster.restart_router(1);
+        let was_cleared = Rc::new(Cell::new(false));
+        let noted = was_cleared.clone();
+        cluster.lose(move |_, request| match request {
+            Request::Write(Write { scope: WriteScope::Cleared { clearances, .. }, .. }) => {
+                noted.set(noted.get() || matches!(clearances[..], [(_, Clearance::Free(_))]));
+                Lose::Request
+            }
+            _ => Lose::Nothing,
+        });
         let late = cluster.start(1, async |client| client.write(insert(sealed(1, 999))).await);
-        let in_transaction = cluster.write_in(2, id(1), vec![insert(sealed(2, 999))]);
-        cluster.finish(build).unwrap();
-        was_cleared |= in_transaction.is_ok()
-            && cluster.requests.iter().any(|(_, request)| {
-                let Request::Write(Write { scope: WriteScope::Cleared { clearances, .. }, .. }) = request else {
-                    return false;
-                };
-                matches!(clearances[..], [(_, Clearance::Free(_))])
-            });
+        let in_transaction = cluster.write_in(2, id(1), vec![insert(sealed(2, 998))]);
+        let built = cluster.finish(build);
+        were_both_cleared |= in_transaction.is_ok() && was_cleared.get();
         cluster.heal();
         assert!(cluster.commit(2, id(1), in_transaction.ok()).is_err());
-        assert_eq!(cluster.finish(late).unwrap_err().cause.code, Code::DuplicateKey);
+        // One that came before its group had the index is found by the build.
+        let codes = [built.err(), cluster.finish(late).err()].map(|it| it.map(|error| error.cause.code));
+        assert!(matches!(codes, [None, Some(Code::DuplicateKey)] | [Some(Code::DuplicateKey), None]), "{codes:?}");
     }
-    assert!(was_cleared, "no check came early enough to miss the document");
+    assert!(were_both_cleared, "no check came early enough to miss the documents");
 }
 
 #[test]
