@@ -146,9 +146,11 @@ impl Gain {
 impl GlobalEntry {
     /// A spanning index's entry has only a digest of its key, so that keys of any kind and length will do. A collision costs a check.
     pub fn digested(key: &[u8], shard_key: &Bytes) -> Self {
-        let key = Bytes::copy_from_slice(&digest(&SHA256, key).as_ref()[..DIGEST_BYTES]);
+        let mut key = digest(&SHA256, key).as_ref()[..DIGEST_BYTES].to_vec();
+        // As any other key, it must lie within `KeyRange::full`, by which a generation is copied.
+        key[0] &= 0x7F;
         let fits = DIGEST_BYTES + shard_key.len() <= GLOBAL_ENTRY_BYTES_MAX;
-        Self { key, value_bytes: 0, shard_key: if fits { shard_key.clone() } else { Bytes::new() } }
+        Self { key: key.into(), value_bytes: 0, shard_key: if fits { shard_key.clone() } else { Bytes::new() } }
     }
 
     pub fn is_digested(&self) -> bool {

@@ -70,7 +70,8 @@ impl Operation {
             if errors.len() == places.len() { Ok((places, errors)) } else { Err(Fault::from(unexpected_reply())) }
         });
         let mut findings: Vec<Finding> = tickets.iter().map(|ticket| Ok(ticket.time)).collect();
-        for (places, errors) in try_join_all(checks).await? {
+        // Only a list that is known to be short has each request polled every time, and so seen to be waiting for a lock.
+        for (places, errors) in try_join_all(Vec::from_iter(checks)).await? {
             places.iter().zip(errors).for_each(|(&place, it)| it.into_iter().for_each(|it| findings[place] = Err(it)));
         }
         Ok(findings)
@@ -110,7 +111,7 @@ impl Operation {
             self.worker.process().postings.add(entries.len() as u64);
             Ok::<_, Fault>((entries, rivals, is_whole))
         });
-        for (entries, Rivals { ticket: time, shard_keys }, is_whole) in try_join_all(posts).await? {
+        for (entries, Rivals { ticket: time, shard_keys }, is_whole) in try_join_all(Vec::from_iter(posts)).await? {
             if shard_keys.len() != entries.len() {
                 return Err(unexpected_reply().into());
             }

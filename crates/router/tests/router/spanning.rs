@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
@@ -185,6 +186,25 @@ fn an_index_shard_that_is_vouched_for_on_an_old_disk_frees_no_value() {
             (Err(Code::DuplicateKey), 1)
         );
     }
+}
+
+#[test]
+fn every_value_stays_held_once_its_index_shard_has_been_removed() {
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(50))).split_by_site();
+    on(&mut cluster, 0, create_index).unwrap();
+    let refusals = |cluster: &mut Cluster, site| {
+        let writes = (0..1500).map(|seal| insert(rawdoc! { "site": site, "seal": seal })).collect();
+        let outcomes = cluster.run(0, async |client| client.write_all(writes, false).await).unwrap();
+        outcomes.iter().filter(|it| it.result.as_ref().is_err_and(|cause| cause.code == Code::DuplicateKey)).count()
+    };
+    assert_eq!(refusals(&mut cluster, 0), 0);
+    while on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap().state != RemovalState::Completed {
+        cluster.pass(50);
+    }
+    let owners =
+        on(&mut cluster, 1, async |it| it.locate(STOCK, &[0, 2].map(|it| bytes(rawdoc! { "site": it }))).await);
+    assert_eq!(owners.unwrap(), ["g0", "g2"]);
+    assert_eq!(refusals(&mut cluster, 2), 1500);
 }
 
 #[test]
