@@ -35,6 +35,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
 | [Geospatial, text and wildcard indexes](special-indexes.md) | 2027-01-08 | current |
 | [A conversion is a state of its index](unique-conversion.md) | 2027-01-09 | current |
+| [A unique index across groups, without a transaction](unique-across-groups.md) | 2027-01-10 | current |
 | [Building an earlier release's indexes again](renewing-indexes.md) | 2027-01-10 | current |
 
 ## Limits

@@ -36,7 +36,13 @@ A transaction cannot know its keys beforehand without running twice. It writes f
 
 ## Cost
 
-TIMINGS
+| Requests to groups, counted in `router/tests/router/spanning.rs` | |
+|---|--:|
+| An update that keeps the value, or a deletion | 1, as before |
+| An insert | 2 |
+| An update to a new value, which is refused once to learn it | 3 |
+
+A query by the value asks two groups at most, or one if nobody has it.
 
 ## What is left
 

@@ -412,7 +412,7 @@ async fn find(
         let item = |it: &Document| {
             Some((it.get_i32("_id").ok()?, Item { site: it.get_i32("site").ok()?, value: it.get_i32("value").ok()? }))
         };
-        Some((batch.iter().map(|it| item(it)).collect::<Option<_>>()?, cursor.get("atClusterTime")?.clone()))
+        Some((batch.iter().map(item).collect::<Option<_>>()?, cursor.get("atClusterTime")?.clone()))
     });
     parsed.map(Some).ok_or_else(|| violation!(Promise::SaneReply, "{body}"))
 }
