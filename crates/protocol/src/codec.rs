@@ -62,7 +62,33 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    encode_to(value, bytes);
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("our types always serialize");
+}
+
+/// Most of a message is written a byte at a time, and `encode_to` would call `memcpy` for each.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// `memory` must take all that it is given. Each field of bytes comes to it in one write.
