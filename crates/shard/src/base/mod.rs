@@ -4,4 +4,5 @@ pub(crate) mod cache;
 pub(crate) mod halt;
 pub(crate) mod keys;
 pub(crate) mod rota;
+pub(crate) mod short_bytes;
 pub(crate) mod wait;
