@@ -245,13 +245,13 @@ impl Data {
             VersionRow::Successor(document) => {
                 // It sorts after the whole version, which is what a read of this time finds.
                 let deletion = version_key(key.bytes(), time, VersionKind::Deleted);
-                log.put(Table::Documents, deletion.into(), Bytes::new(), secrecy);
+                log.put(Table::Documents, &deletion, Bytes::new(), secrecy);
                 (VersionKind::Whole, document, 0)
             }
             VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
             VersionRow::Deleted => (VersionKind::Deleted, Bytes::new(), 0),
         };
-        log.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
+        log.put(Table::Documents, &version_key(key.bytes(), time, kind), value, secrecy);
         let log_entry = log.latest();
         for EntryChange { entry, gained, .. } in entries {
             if collection.is_some_and(|held| held.index(entry.index()).is_some()) {

@@ -293,7 +293,7 @@ fn build_step(
             data.note_keys(log, collection.id(), index, &keys);
             for entry in entries() {
                 let live = IndexEntry::LiveSince(version.time).encode().into();
-                log.put(Table::Indexes, entry.bytes().clone(), live, Secrecy::UntilCommitted);
+                log.put(Table::Indexes, entry.bytes(), live, Secrecy::UntilCommitted);
             }
         }
     }

@@ -87,7 +87,7 @@ impl Ledger {
         }
         for (session, highest, row) in heads {
             log.note_changed_outcome(ChangedOutcome::Block(session, highest / BLOCK_NUMBERS));
-            log.put(Table::Records, keys::idle_session(session).into(), row.clone(), Secrecy::UntilCommitted);
+            log.put(Table::Records, &keys::idle_session(session), row.clone(), Secrecy::UntilCommitted);
         }
         if may_pack(log.view(store))? {
             for packed in with_stored(log.view(store), &closed)? {

@@ -10,6 +10,7 @@ pub(crate) mod marks;
 pub(crate) mod outbox;
 pub(crate) mod outcome_log;
 pub(crate) mod overlay;
+mod recent_rows;
 mod riders;
 pub(crate) mod safety;
 pub(crate) mod size_changes;
@@ -183,7 +184,7 @@ impl Log {
         self.overlay.view(store)
     }
 
-    pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
+    pub(crate) fn put(&mut self, table: Table, key: &[u8], value: Bytes, secrecy: Secrecy) {
         self.overlay.put(table, key, value, secrecy)
     }
 
@@ -191,12 +192,12 @@ impl Log {
         self.overlay.put_copy(Table::Indexes, entry.bytes(), &state.encode(), secrecy)
     }
 
-    pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {
-        self.overlay.put_record(key, record)
+    pub(crate) fn put_record(&mut self, key: impl AsRef<[u8]>, record: &impl Serialize) {
+        self.overlay.put_record(key.as_ref(), record)
     }
 
-    pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
-        self.overlay.delete_record(key)
+    pub(crate) fn delete_record(&mut self, key: impl AsRef<[u8]>) {
+        self.overlay.delete_record(key.as_ref())
     }
 
     /// Logs a change that views will not show, to rows that this primary does not read until it is applied.

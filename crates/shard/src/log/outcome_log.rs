@@ -108,7 +108,7 @@ impl OutcomeLog {
 
     pub(super) fn note_change(&mut self, overlay: &mut Overlay, changed: ChangedOutcome) {
         let Some(head) = self.head.filter(|_| !self.unread.contains(&changed)) else { return };
-        overlay.put_record(keys::changed_outcome(self.end), &changed);
+        overlay.put_record(&keys::changed_outcome(self.end), &changed);
         self.end += 1;
         if self.unread.len() == UNREAD_MAX {
             self.unread.clear();

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use waybill_protocol::encode;
+use waybill_protocol::encode_into;
 use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
 use crate::log::size_changes::SizeChanges;
-use crate::log::staged::{Row, RowKey, RowValue, StagedRows};
+use crate::log::staged::{Row, RowValue, StagedRows};
 use crate::log::view_rows::{Values, ViewRows};
 
 /// Counts the log entries of one term's primary, from 1.
@@ -30,6 +30,7 @@ impl EntryNumber {
 
 /// An entry is closed at the first boundary between operations after this size.
 const ENTRY_BYTES: usize = 1 << 20;
+const SCRATCH_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -40,6 +41,8 @@ pub(crate) struct Overlay {
     bytes: usize,
     /// The latest entry that the request on the primary's thread has seen. Work elsewhere has its own.
     seen: Cell<EntryNumber>,
+    /// Records are encoded here.
+    scratch: Vec<u8>,
 }
 
 /// Whether a reply that shows a row must wait for the row's entry.
@@ -55,15 +58,14 @@ struct Entry {
     /// Absent once it has been handed to the log.
     batch: Option<Batch>,
     closed: bool,
-    keys: [Vec<RowKey>; Table::ALL.len()],
     sizes: SizeChanges,
     bytes: usize,
 }
 
 impl Overlay {
-    pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
-        self.append(Mutation::Put { table, key: &key, value: &value });
-        self.remember(table, &key, Some(RowValue::Shared(value)), secrecy);
+    pub(crate) fn put(&mut self, table: Table, key: &[u8], value: Bytes, secrecy: Secrecy) {
+        self.append(Mutation::Put { table, key, value: &value });
+        self.remember(table, key, Some(RowValue::Shared(value)), secrecy);
     }
 
     /// For a value that nothing else will share.
@@ -72,14 +74,23 @@ impl Overlay {
         self.remember(table, key, Some(RowValue::copy_of(value)), secrecy);
     }
 
-    pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {
-        self.put_copy(Table::Records, &key.into(), &encode(record), Secrecy::UntilCommitted);
+    pub(crate) fn put_record(&mut self, key: &[u8], record: &impl Serialize) {
+        self.with_encoded(record, |this, value| this.put_copy(Table::Records, key, value, Secrecy::UntilCommitted));
     }
 
-    pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
-        let key = key.into();
-        self.append(Mutation::Delete { table: Table::Records, key: &key });
-        self.remember(Table::Records, &key, None, Secrecy::UntilCommitted);
+    pub(crate) fn delete_record(&mut self, key: &[u8]) {
+        self.append(Mutation::Delete { table: Table::Records, key });
+        self.remember(Table::Records, key, None, Secrecy::UntilCommitted);
+    }
+
+    fn with_encoded(&mut self, record: &impl Serialize, work: impl FnOnce(&mut Self, &[u8])) {
+        let mut value = std::mem::take(&mut self.scratch);
+        encode_into(record, &mut value);
+        work(self, &value);
+        if value.capacity() <= SCRATCH_BYTES_MAX {
+            value.clear();
+            self.scratch = value;
+        }
     }
 
     /// Logs a change that views will not show, to rows that this primary does not read until it is applied.
@@ -93,7 +104,7 @@ impl Overlay {
     }
 
     pub(crate) fn append_record(&mut self, key: &[u8], record: &impl Serialize) {
-        self.append(Mutation::Put { table: Table::Records, key, value: &encode(record) });
+        self.with_encoded(record, |this, value| this.append(Mutation::Put { table: Table::Records, key, value }));
     }
 
     /// Logged at the end of the entry that is being filled.
@@ -127,9 +138,9 @@ impl Overlay {
     }
 
     fn remember(&mut self, table: Table, key: &[u8], value: Option<RowValue>, secrecy: Secrecy) {
-        self.open_entry().keys[table as usize].push(RowKey::from_slice(key));
+        self.open_entry();
         let written_in = self.latest();
-        self.rows.insert(table, RowKey::from_slice(key), Row { value, written_in, secrecy });
+        self.rows.insert(table, key, Row { value, written_in, secrecy });
     }
 
     /// The entry that holds the last thing staged.
@@ -162,15 +173,11 @@ impl Overlay {
 
     pub(crate) fn handle_applied(&mut self, through: EntryNumber) {
         let count = through.0.saturating_sub(self.applied.0) as usize;
-        let entries = self.unapplied.range(..count);
-        for entry in entries.clone() {
+        for entry in self.unapplied.drain(..count) {
             assert!(entry.batch.is_none(), "entry {through:?} was applied before it was taken");
             self.bytes -= entry.bytes;
         }
-        for table in Table::ALL {
-            self.rows.remove(table, entries.clone().flat_map(|entry| &entry.keys[table as usize]), through);
-        }
-        self.unapplied.drain(..count);
+        self.rows.remove_through(through);
         self.applied = self.applied.max(through);
     }
 

@@ -144,7 +144,7 @@ impl Changes {
 fn put_row(log: &mut Log, position: &Position, row: Bytes) -> u64 {
     let key = keys::change(position);
     let bytes = key.len() + row.len();
-    log.put(Table::Records, key.into(), row, Secrecy::UntilCommitted);
+    log.put(Table::Records, &key, row, Secrecy::UntilCommitted);
     bytes as u64
 }
 

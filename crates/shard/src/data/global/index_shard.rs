@@ -50,7 +50,7 @@ pub(crate) fn post(
         if let Some(entry) = &posting.entry {
             let row = row_of(&index_prefix(id, posting.stored_as), entry)?;
             newcomers.note(&row);
-            log.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
+            log.put(Table::Indexes, &row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
             if !posting.is_sampled(id, POSTINGS_PER_SAMPLE) {
                 continue;
             }
