@@ -34,6 +34,8 @@ pub(crate) struct ClaimReplicas {
     moved: BTreeMap<ClaimReplica, OrphanRanges>,
     /// Every claim replica begins in the catalog's group.
     is_first_home: bool,
+    /// What those two say of each claim replica, by its index.
+    are_open: [bool; ClaimReplica::COUNT],
     /// The group's version has been found to allow joint rows.
     may_share_rows: bool,
     /// A claim's reply waits for all that is staged, so these need not say which entry wrote them.
@@ -51,9 +53,14 @@ struct OrphanRanges {
 impl ClaimReplicas {
     pub(crate) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
         let moved = store.get(Table::Records, keys::CLAIM_REPLICAS)?.as_deref().map(decode_row).transpose()?;
+        let moved: BTreeMap<ClaimReplica, OrphanRanges> = moved.unwrap_or_default();
+        let is_first_home = env.group() == GroupId::CATALOG;
+        let mut are_open = [is_first_home; ClaimReplica::COUNT];
+        moved.iter().for_each(|(claim_replica, held)| are_open[claim_replica.index()] = held.is_open);
         Ok(Self {
-            moved: moved.unwrap_or_default(),
-            is_first_home: env.group() == GroupId::CATALOG,
+            moved,
+            is_first_home,
+            are_open,
             may_share_rows: false,
             recent_rows: Cache::new((env.config().cache_bytes / 32).max(env.config().session_bytes_min / 3)),
         })
@@ -71,7 +78,7 @@ impl ClaimReplicas {
         let mut raised = 0;
         let mut recent = self.recent_rows.peek(&claim.id.session).copied().unwrap_or_default();
         for (place, claim_replica) in ClaimReplica::bucket_of(claim.id.session).into_iter().enumerate() {
-            if self.orphan_ranges(claim_replica).is_open {
+            if self.are_open[claim_replica.index()] {
                 let before = match recent[place] {
                     Some(row) => Some(row),
                     None => row_of(log.view(store), claim_replica, claim.id.session)?,
@@ -136,6 +143,7 @@ impl ClaimReplicas {
         let changed: Vec<_> =
             claim_replicas.iter().filter(|&&claim_replica| is_news(self.orphan_ranges(claim_replica))).collect();
         if !changed.is_empty() {
+            changed.iter().for_each(|claim_replica| self.are_open[claim_replica.index()] = next.is_open);
             self.moved.extend(changed.into_iter().map(|&claim_replica| (claim_replica, next)));
             log.append_record(keys::CLAIM_REPLICAS, &self.moved);
         }

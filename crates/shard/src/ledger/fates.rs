@@ -15,9 +15,9 @@ const LARGE_SESSION_BYTES: usize = 256 << 10;
 pub(super) const LARGE_SESSIONS_BYTES_MAX: usize = 64 << 20;
 
 impl Ledger {
-    pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
-        let cached = self.cache.take(&id).or_else(|| self.large.take(&id));
-        let mut session = cached.map_or_else(|| Session::load(view, id, &mut self.uncounted_rows), Ok)?;
+    pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Box<Session>, StoreError> {
+        let cached = self.cache.get_mut(&id).and_then(Option::take).or_else(|| self.large.take(&id));
+        let mut session = cached.map_or_else(|| Session::load(view, id, &mut self.uncounted_rows).map(Box::new), Ok)?;
         if session.has_common_row.is_none_or(|(_, changes)| changes != self.common_changes) {
             session.has_common_row = Some((stored_head(view, id.anyones())?.is_some(), self.common_changes));
         }
@@ -30,7 +30,7 @@ impl Ledger {
     }
 
     /// For one that may have changed, in the entry that has the change.
-    pub(crate) fn put_back_changed(&mut self, log: &mut Log, mut session: Session) {
+    pub(crate) fn put_back_changed(&mut self, log: &mut Log, mut session: Box<Session>) {
         if std::mem::take(&mut session.is_changed) {
             self.passed_on.note_change(log, session.id);
             self.common_changes += u64::from(session.id == session.id.anyones());
@@ -38,12 +38,12 @@ impl Ledger {
         self.put_back(session);
     }
 
-    pub(crate) fn put_back(&mut self, mut session: Session) {
+    pub(crate) fn put_back(&mut self, mut session: Box<Session>) {
         assert!(!session.is_changed, "no move would send this change to a session: use put_back_changed");
         self.uncounted_rows += session.earlier_receipts.release();
         let is_large = session.receipt_bytes(session.head.highest).total() > LARGE_SESSION_BYTES;
-        let (cache, bytes) = (if is_large { &mut self.large } else { &mut self.cache }, session.memory_bytes());
-        cache.insert(session.id, session, bytes);
+        let (id, bytes) = (session.id, session.memory_bytes());
+        if is_large { self.large.insert(id, session, bytes) } else { self.cache.insert(id, Some(session), bytes) }
     }
 
     pub(crate) fn fate(&mut self, view: View<'_>, id: TransactionId) -> Result<Fate, StoreError> {

@@ -40,9 +40,10 @@ use crate::log::Log;
 use crate::log::overlay::View;
 
 pub(crate) struct Ledger {
-    cache: Cache<SessionId, Session>,
+    /// One that has been taken out keeps its slot, since it is usually put back at once.
+    cache: Cache<SessionId, Option<Box<Session>>>,
     /// Those whose receipts are costly to read again. Among the others, a crowd of ordinary sessions would push them out.
-    large: Cache<SessionId, Session>,
+    large: Cache<SessionId, Box<Session>>,
     /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
     common_changes: u64,
     /// The cost of reading sessions and their receipts. Only long batches' receipts and large documents come to any.

@@ -49,7 +49,9 @@ impl Ledger {
 
     pub(super) fn put_pack(&mut self, log: &mut Log, PackedOutcomes { session, index, pack }: &PackedOutcomes) {
         store_pack(log, *session, *index, pack.clone());
-        if let Some(cached) = self.cache.get_mut(session).or_else(|| self.large.get_mut(session)) {
+        if let Some(cached) =
+            self.cache.get_mut(session).and_then(Option::as_mut).or_else(|| self.large.get_mut(session))
+        {
             cached.closed_blocks = ClosedBlocks::default();
         }
     }
