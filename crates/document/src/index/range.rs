@@ -22,6 +22,14 @@ impl KeyRange {
         Self { end: after(prefix.clone()), start: prefix }
     }
 
+    /// Whether it is what `prefixed` makes of its start.
+    pub fn is_one_prefix(&self) -> bool {
+        match (self.start.split_last(), self.end.split_last()) {
+            (Some((&last @ ..=0xFE, start)), Some((&next, end))) => next == last + 1 && start == end,
+            _ => self.end == after(self.start.clone()),
+        }
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         self.start.as_slice() <= key && key < self.end.as_slice()
     }

@@ -40,7 +40,8 @@ pub(crate) struct Documents {
 
 impl Documents {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { latest: Cache::new(cache_bytes).into(), holders: Holders::new().into() }
+        let for_holders = cache_bytes / 64;
+        Self { latest: Cache::new(cache_bytes - for_holders).into(), holders: Holders::new(for_holders).into() }
     }
 
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.

@@ -65,6 +65,7 @@ impl Search {
             &mut self.access,
             Access::Ranges { legs: Default::default(), union: None, hints_id: false },
         );
+        self.holder = Default::default();
         let accesses = [first].into_iter().chain(std::mem::take(&mut self.rivals)).chain([last]);
         let contender = |access| {
             let mut search = self.through(access);

@@ -8,7 +8,7 @@ use std::ops::{Bound, ControlFlow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{KeyRange, WorkMeter, trusted};
+use waybill_document::{WorkMeter, trusted};
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::StoreError;
 
@@ -212,9 +212,8 @@ impl Run<'_, '_, '_> {
                 break;
             }
             let rows_before = self.searched.rows;
-            let is_one_document = plan.listed
-                && *range == KeyRange::prefixed(range.start.clone())
-                && !collection.orphan_ranges.twinned.may_contain(&range.start);
+            let is_one_document =
+                plan.listed && range.is_one_prefix() && !collection.orphan_ranges.twinned.may_contain(&range.start);
             let flow = match is_one_document {
                 _ if start >= end => Ok(ControlFlow::Continue(())),
                 true => self.document(DocumentKey::new(collection.id(), &range.start), &start, &end),

@@ -17,7 +17,7 @@ use crate::data::document_incarnation::DocumentIncarnationTest;
 use crate::data::documents::Documents;
 use crate::data::edit::key_of;
 use crate::data::filters::SearchFilter;
-use crate::data::holders::UniqueKey;
+use crate::data::holders::{CheckedHolder, UniqueKey};
 use crate::data::scan::Stop;
 use crate::data::sizes::Sizes;
 use crate::data::usable::plan_killed;
@@ -53,6 +53,7 @@ pub(crate) struct Search {
     pub(crate) only_counts: bool,
     /// For a union, the indexes that its branches chose among. Any other plan goes on with its own alone.
     considered: Vec<Index>,
+    pub(super) holder: CheckedHolder,
 }
 
 /// An index as it was when a search began, which is all that the search's time can need.
@@ -247,6 +248,7 @@ impl Search {
             twins_spoil_order,
             may_have_twins,
             considered,
+            holder: CheckedHolder::default(),
         };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
             return Err(plan_killed().into());
@@ -327,6 +329,7 @@ impl Search {
             until: None,
             only_counts: false,
             considered: Vec::new(),
+            holder: CheckedHolder::default(),
         }
     }
 
@@ -421,6 +424,7 @@ impl Search {
             until: None,
             rivals,
             considered,
+            holder: CheckedHolder::default(),
             ..*self
         }
     }
@@ -472,6 +476,10 @@ impl Search {
         UniqueKey::sought_by(self.collection.id(), plan, index)
     }
 
+    pub(super) fn guess_holder(&self, documents: &Documents, unique: UniqueKey<'_>) -> Option<DocumentKey> {
+        self.holder.key().or_else(|| documents.guess_holder(unique))
+    }
+
     /// A document that any write must touch if it is to change the answer: the one with the `_id` that is sought, or
     /// the one that now has the unique key, since no other can gain that unless this one gives it up. A commit that has
     /// slices still to come may have given it the key, and not yet taken that from the last to have it.
@@ -482,9 +490,10 @@ impl Search {
     ) -> Option<DocumentKey> {
         self.point().cloned().or_else(|| {
             let unique = self.unique_key()?;
-            let holder = documents.guess_holder(unique).filter(|holder| !is_written_early(holder))?;
+            let holder = self.guess_holder(documents, unique).filter(|holder| !is_written_early(holder))?;
             let body = &documents.peek(&holder)?;
-            (unique.is_held_by(body) && self.collection.shows(body, Timestamp::MAX)).then_some(holder)
+            (self.holder.confirms(unique, &holder, body) && self.collection.shows(body, Timestamp::MAX))
+                .then_some(holder)
         })
     }
 

@@ -4,19 +4,19 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::ops::ControlFlow;
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use waybill_document::{WorkMeter, trusted};
 use waybill_protocol::Document;
 
 use super::{Edges, Run, Source, in_direction};
 use crate::base::halt::{Halt, Result};
-use crate::base::keys::{EntryKey, index_prefix};
+use crate::base::keys::{DocumentKey, EntryKey, index_prefix};
 use crate::data::collections::Index;
-use crate::data::cursor::{Cursor, Remaining, Step, edge_after};
+use crate::data::cursor::{Cursor, Remaining, Step};
 use crate::data::documents::Version;
 use crate::data::entries::Standing;
 use crate::data::holders::UniqueKey;
-use crate::data::search::{Leg, is_within};
+use crate::data::search::{Leg, Search, is_within};
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 
 const EMPTY_DOCUMENT: &[u8] = &[5, 0, 0, 0, 0];
@@ -37,12 +37,19 @@ struct Input<'a> {
 impl Run<'_, '_, '_> {
     pub(super) fn by_index(&mut self, legs: &[Leg], edges: &Edges) -> Result<()> {
         let Source { view, own, time, rows_max, .. } = self.source;
+        let unique = self.search.unique_key().filter(|key| time >= key.since());
+        // It may pass over the dead entries of earlier duplicates, so its answer says nothing of their times.
+        let since =
+            legs.iter().filter_map(|leg| leg.index.as_ref()?.ready_as_of(time)).chain(unique.map(|it| it.since()));
+        self.searched.changed_at = since.fold(self.searched.changed_at, Ord::max);
+        if let Some((key, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
+            (self.searched.keys, self.searched.rows) = (self.searched.keys + 1, self.searched.rows + 1);
+            // No other document has the key, so whether the visitor wants more does not matter.
+            return self.offer(key, version, |_| Ok(true)).map(drop);
+        }
         let mut inputs = SmallVec::<[Input; 1]>::new();
         for (number, leg) in (self.legs_done..).zip(legs) {
             let index = leg.index.as_ref().expect("only scans of indexes are merged");
-            if let Some(at) = index.ready_as_of(time) {
-                self.searched.changed_at = self.searched.changed_at.max(at);
-            }
             let prefix = index_prefix(self.search.collection.id(), index.id);
             for ranges in leg.plan.sorted_runs(index.spec.pattern()) {
                 let remaining =
@@ -50,16 +57,6 @@ impl Run<'_, '_, '_> {
                 let cursor = Cursor::new(view, own, time, rows_max, remaining);
                 inputs.push(Input { number, leg, index, cursor, head: None, repeats: Default::default() });
             }
-        }
-        let unique = self.search.unique_key().filter(|key| time >= key.since());
-        // It may pass over the dead entries of earlier duplicates, so its answer says nothing of their times.
-        self.searched.changed_at = unique.iter().map(UniqueKey::since).fold(self.searched.changed_at, Ord::max);
-        if let Some((entry, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
-            (self.searched.keys, self.searched.rows) = (self.searched.keys + 1, self.searched.rows + 1);
-            if self.offer(entry.document(), version, |_| Ok(true))?.is_break() {
-                self.stop(smallvec![Some(edge_after(entry.bytes(), legs[0].plan.reverse))]);
-            }
-            return Ok(());
         }
         // Opening the scans must leave time to get somewhere.
         let seeks = inputs.len().saturating_sub(1);
@@ -200,19 +197,21 @@ impl Run<'_, '_, '_> {
         self.light_work %= KEYS_PER_ROW;
     }
 
-    /// The entry, and the document that had the key at the search's time, if the guess at it is right.
-    fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(EntryKey, Version)>> {
-        let guess = self.source.documents.guess_holder(unique);
+    /// The document that had the key at the search's time, if the guess at it is right.
+    fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(DocumentKey, Version)>> {
+        let guess = self.search.guess_holder(self.source.documents, unique);
         // The transaction may have given the key to another document, or taken this one out of a partial or sparse
         // index.
-        let is_affected =
-            |key| self.source.own.is_some_and(|own| !own.entries.is_empty() || own.edits.contains_key(key));
-        let Some(key) = guess.as_ref().filter(|key| !is_affected(*key) && !self.is_resumed).cloned() else {
+        let is_affected = |key: &DocumentKey| {
+            self.source.own.is_some_and(|own| !own.entries.is_empty() || own.edits.contains_key(key))
+        };
+        let Some(key) = guess.filter(|key| !is_affected(key) && !self.is_resumed) else {
             return Ok(None);
         };
         let version = self.fetch(&key)?;
-        let holds = |body| unique.is_held_by(body) && self.search.collection.shows(body, self.source.time);
-        Ok(version.body.as_ref().is_some_and(holds).then(|| (unique.entry_of(&key), version.clone())))
+        let Search { holder, collection, .. } = self.search;
+        let holds = |body| holder.confirms(unique, &key, body) && collection.shows(body, self.source.time);
+        Ok(version.body.as_ref().is_some_and(holds).then_some((key, version)))
     }
 }
 
