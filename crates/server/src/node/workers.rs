@@ -104,6 +104,7 @@ impl Workers {
                     };
                     mailbox.post(Mail::Drafted(serial, batch.decode(draft)));
                 });
+                shared.0.clear_up();
             });
         }))
     }

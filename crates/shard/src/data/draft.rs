@@ -4,7 +4,8 @@
 //! only to a caller that was about to call that function on the very same ones. Documents and collections are never
 //! changed in place while a draft holds them, so their addresses tell.
 
-use std::cell::Cell;
+use std::cell::{Cell, Ref, RefCell};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use waybill_document::Update;
@@ -35,14 +36,31 @@ pub(crate) struct Traits {
 pub(crate) struct Draft {
     collection: Arc<CollectionState>,
     /// Planned for the end of time.
-    search: Cell<Option<Search>>,
+    search: RefCell<Option<Search>>,
     is_unsearched: bool,
-    /// Absent once it has made the edit, unless it is a replacement.
     update: Option<Update>,
     /// The documents on either side of the edit.
     bodies: [Option<Document>; 2],
     /// With its cost. The new document is fit to be stored, and has the old one's shard key.
     edit: Cell<Option<(Edit, usize)>>,
+}
+
+/// A statement's search. A draft only lends its own, since the statement may have to wait and run again.
+#[expect(clippy::large_enum_variant, reason = "it lives on the stack, for one statement")]
+pub(crate) enum Planned<'a> {
+    Own(Search),
+    Lent(Ref<'a, Search>),
+}
+
+impl Deref for Planned<'_> {
+    type Target = Search;
+
+    fn deref(&self) -> &Search {
+        match self {
+            Self::Own(search) => search,
+            Self::Lent(search) => search,
+        }
+    }
 }
 
 impl Drafts {
@@ -77,9 +95,27 @@ impl Draft {
         Self { bodies, edit: edit.into(), ..self }
     }
 
+    fn plans_alike(&self, collection: &Arc<CollectionState>, time: Timestamp) -> bool {
+        Arc::ptr_eq(collection, &self.collection) && Search::is_planned_as_now(collection, time)
+    }
+
     pub(crate) fn take_search(&self, collection: &Arc<CollectionState>, time: Timestamp) -> Option<Search> {
-        let plans_alike = Arc::ptr_eq(collection, &self.collection) && Search::is_planned_as_now(collection, time);
-        self.search.take().filter(|_| plans_alike)
+        self.search.take().filter(|_| self.plans_alike(collection, time))
+    }
+
+    /// For the search that was taken, if it has not been run.
+    pub(crate) fn put_back(&self, search: Search) {
+        self.search.replace(Some(search));
+    }
+
+    /// One that has yet to choose among its plans is given away.
+    pub(crate) fn lend_search(&self, collection: &Arc<CollectionState>, time: Timestamp) -> Option<Planned<'_>> {
+        let search = Ref::filter_map(self.search.borrow(), Option::as_ref).ok()?;
+        if search.rivals.is_empty() {
+            return self.plans_alike(collection, time).then_some(Planned::Lent(search));
+        }
+        drop(search);
+        self.take_search(collection, time).map(Planned::Own)
     }
 
     pub(crate) fn update(&self) -> Option<&Update> {

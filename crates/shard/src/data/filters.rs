@@ -15,8 +15,8 @@ const KEPT_BYTES_MAX: usize = 8 << 20;
 /// A shorter one is parsed in less time than its statement takes anyway.
 const KEPT_BYTES_MIN: usize = 512;
 
-/// A search's filter. Once a worker has found its one match, the parsed form is seldom needed again, and is far cheaper
-/// to free there than on another thread. It is parsed anew if it is needed after all.
+/// A search's filter. Once a worker has found its one match, the parsed form is seldom needed again. A read's is far cheaper
+/// to free there than on another thread, and is parsed anew if it is needed after all.
 #[derive(Clone)]
 pub(crate) enum SearchFilter {
     Parsed(Arc<Filter>),
@@ -27,7 +27,13 @@ impl SearchFilter {
     /// It was parsed from `source`.
     pub(crate) fn note_match(&mut self, source: &Document, body: Document) {
         if self.is_plain() {
-            *self = Self::Matched { body, source: source.clone(), parsed: OnceLock::new() };
+            *self = Self::Matched { body, source: source.clone(), parsed: Arc::clone(self).into() };
+        }
+    }
+
+    pub(crate) fn free_if_matched(&mut self) {
+        if let Self::Matched { parsed, .. } = self {
+            parsed.take();
         }
     }
 

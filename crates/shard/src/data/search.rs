@@ -98,7 +98,7 @@ pub(crate) struct Bookmark {
 
 impl Search {
     /// Whether `new` gives the same at `time` as at the end of time. It must cover each use that `new` makes of that.
-    pub(super) fn is_planned_as_now(collection: &CollectionState, time: Timestamp) -> bool {
+    pub(crate) fn is_planned_as_now(collection: &CollectionState, time: Timestamp) -> bool {
         collection.hides_nothing(time) == collection.hides_nothing(Timestamp::MAX)
             && collection.indexes.iter().all(|index| index.was_as_now(time))
     }

@@ -63,6 +63,7 @@ impl Jobs {
         if now.instant >= self.upkeep_due {
             self.upkeep_due = now.instant + UPKEEP_PERIOD;
             scheduler.close_load_window(now.instant);
+            scheduler.clear_litter();
             self.upkeep(env, log, data, ledger, txns, scheduler, migrations, store)?;
         }
         if !self.builds.is_empty() && now.instant >= self.builds_due {

@@ -8,6 +8,7 @@ mod backlog;
 pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
+pub(crate) mod litter;
 mod load;
 mod plain_waits;
 pub(crate) mod prefetch;
@@ -28,6 +29,7 @@ use crate::data::{Data, version};
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::expiry::ExpiryShare;
+use crate::schedule::litter::Litter;
 use crate::schedule::load::Load;
 use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
 use crate::schedule::routers::Routers;
@@ -42,6 +44,7 @@ pub(crate) struct Scheduler {
     expiry: ExpiryShare,
     routers: Routers,
     load: Load,
+    litter: Litter,
 }
 
 impl Waiters for Scheduler {
@@ -66,11 +69,20 @@ impl Scheduler {
             expiry: ExpiryShare::default(),
             routers: Routers::default(),
             load: Load::new(env.now().instant),
+            litter: Litter::default(),
         }
     }
 
     pub(crate) fn load(&self) -> &Load {
         &self.load
+    }
+
+    pub(crate) fn litter(&self) -> &Litter {
+        &self.litter
+    }
+
+    pub(crate) fn clear_litter(&mut self) {
+        self.litter.clear()
     }
 
     pub(crate) fn waiting(&self) -> &Waiting {

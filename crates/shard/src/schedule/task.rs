@@ -185,9 +185,10 @@ impl Scheduler {
         if bytes < LARGE_MESSAGE_BYTES && task.answering == Answering::AtOnce {
             self.waiting.timings.note_finished(task.link, task.id, task.arrived, env.now().instant);
         }
-        let Task { id, effort, .. } = *task;
+        let Task { link, id, effort, request, drafts, .. } = *task;
+        self.litter.discard(request, drafts);
         let reply = NodeMessage::Reply { id, clock: log.clock(), epoch: ledger.epoch().began(), result, effort };
-        log.reply(task.link, reply, ledger.epoch().hold_back(gate));
+        log.reply(link, reply, ledger.epoch().hold_back(gate));
         Ok(())
     }
 }

@@ -27,6 +27,7 @@ use crate::log::Log;
 use crate::log::overlay::View;
 use crate::log::staged::StagedRows;
 use crate::schedule::dating::needs_date;
+use crate::schedule::litter::Bin;
 use crate::serve::statement::{changes_shard_key, modifies, parse_update};
 use crate::txn::context::update_context;
 use crate::txn::rank::is_all_increments;
@@ -51,6 +52,7 @@ pub struct Drafter {
     collections: Arc<CollectionsById>,
     staged: Arc<StagedRows>,
     documents: Arc<Documents>,
+    bin: Bin,
     work: usize,
     bytes: usize,
 }
@@ -63,9 +65,14 @@ struct Drafting<'a> {
 }
 
 impl Drafter {
-    pub(crate) fn new(env: &Env, log: &Log, data: &Data) -> Self {
+    pub(crate) fn new(env: &Env, log: &Log, data: &Data, bin: Bin) -> Self {
         let (collections, documents) = (data.collections().shared(), data.documents().clone());
-        Self { term: env.term(), collections, staged: log.staged().clone(), documents, work: 0, bytes: 0 }
+        Self { term: env.term(), collections, staged: log.staged().clone(), documents, bin, work: 0, bytes: 0 }
+    }
+
+    /// Frees the requests that the primary has finished with. Call it once a batch has been handed over.
+    pub fn clear_up(&self) {
+        self.bin.empty();
     }
 
     /// `store` is as for `ScanJob::run`, and is not waited for. `activity` is this thread's own.
@@ -114,8 +121,11 @@ impl Drafting<'_> {
         // Any other will come back to a worker once it has been admitted, unless its page has been kept.
         let is_sought = search.finds_one_at_most() || read.transaction.is_some();
         let found = is_sought.then(|| self.seek(&search, read.limit.unwrap_or(u64::MAX))).flatten();
+        note_match(&mut search, &read.query, found);
         // A projection consults the filter.
-        note_match(&mut search, &read.query, found.filter(|_| read.yields.projection().is_none()));
+        if search.point().is_some() && read.yields.projection().is_none() {
+            search.filter.free_if_matched();
+        }
         let draft = Draft::new(self.collection.clone(), Some(search), None);
         Some(if is_sought { draft } else { draft.unsearched() })
     }
@@ -137,8 +147,7 @@ impl Drafting<'_> {
         let mut search = target.only.is_none().then(|| self.plan(&target.query, &Yield::Documents))??;
         let found = self.seek(&search, limit);
         let edit = found.as_ref().zip(update.as_ref()).and_then(|((key, _), update)| self.update(&search, update, key));
-        note_match(&mut search, &target.query, found.filter(|_| update.is_none() || edit.is_some()));
-        let update = update.filter(|update| edit.is_none() || update.is_replacement());
+        note_match(&mut search, &target.query, found);
         Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit))
     }
 
@@ -189,7 +198,7 @@ impl Drafting<'_> {
 }
 
 fn note_match(search: &mut Search, query: &Query, found: Option<(DocumentKey, Document)>) {
-    if let Some((_, body)) = found.filter(|_| search.point().is_some()) {
+    if let Some((_, body)) = found {
         search.filter.note_match(&query.filter, body);
     }
 }

@@ -11,6 +11,7 @@ use crate::base::halt::{Halt, Result, conflict};
 use crate::base::keys::DocumentKey;
 use crate::data::Data;
 use crate::data::edit::key_of;
+use crate::data::search::Search;
 use crate::env::Env;
 use crate::env::budget::ROWS_PER_STATEMENT;
 use crate::log::Log;
@@ -107,7 +108,7 @@ fn claim_matches(
     let any_one = documents.first().map(|(key, _)| key).filter(|key| limit == 1 && search.collection.can_pin(key));
     let pin = search.point().or(any_one).filter(|_| !search.needs_index()).map(|key| Pin(key.to_bytes()));
     let has_all = count >= limit || count > 0 && pin.is_some() || !Rule::CheckLockedAreAll.holds();
-    let is_current = has_all || is_unchanged_since_snapshot(env, log, data, txns, context, target)?;
+    let is_current = has_all || is_unchanged_since_snapshot(env, log, data, txns, context, target, &search)?;
     Ok(Some(Claimed { pin, documents, is_current }))
 }
 
@@ -119,15 +120,24 @@ fn is_unchanged_since_snapshot(
     txns: &mut Transactions,
     context: Context<'_>,
     target: &Target,
+    search: &Search,
 ) -> Result<bool> {
     let later = context.at(log.acknowledged().bound());
     if later.snapshot <= context.snapshot {
         return Ok(true);
     }
-    let searched = statement::ready_search(env, log, data, txns, later, target).and_then(|search| {
-        statement::run_search(env, log, data, txns, later, target, &search, &mut |_, _| Ok(ControlFlow::Continue(())))
-    });
-    match searched {
+    let mut search_later = || {
+        let planned_again;
+        let search = if Search::is_planned_as_now(&search.collection, context.snapshot) {
+            statement::await_prepared(env, data, txns, later, search)?;
+            search
+        } else {
+            planned_again = statement::ready_search(env, log, data, txns, later, target)?;
+            &planned_again
+        };
+        statement::run_search(env, log, data, txns, later, target, search, &mut |_, _| Ok(ControlFlow::Continue(())))
+    };
+    match search_later() {
         Ok(searched) => {
             let changed_at = searched.changed_at.max(context.collection.placed_as_of(later.snapshot));
             Ok(searched.stopped_at.is_none() && changed_at <= context.snapshot)
