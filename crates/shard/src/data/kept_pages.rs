@@ -8,8 +8,8 @@
 //! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares
 //! its read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
 
-use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
+use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -21,6 +21,7 @@ use crate::base::cache::Cache;
 use crate::base::keys::DocumentKey;
 use crate::data::collections::CollectionState;
 use crate::data::edit::EntryChange;
+use crate::data::recent_changes::RecentChanges;
 use crate::data::search::Search;
 use crate::data::trail::{DocumentMark, EntryMark, Trail};
 use crate::log::overlay::EntryNumber;
@@ -29,16 +30,14 @@ const REQUEST_BYTES_MAX: usize = 1 << 10;
 const KEPT_BYTES_MAX: usize = 64 << 10;
 /// A guess at what a parsed filter takes, beside its patterns.
 const SEARCH_BYTES: usize = 4 << 10;
-/// Going through more than this would cost as much as reading the page again.
-const CHANGES_MAX: usize = 4096;
 const REQUESTS_SEEN_MAX: usize = 4096;
 
 pub(crate) struct KeptPages {
     pages: Cache<PageKey, Slot>,
     /// Hashes of recent requests. Most are never repeated, and should not push out those that are.
     requests_seen: Box<[u64]>,
-    versions: Recent<DocumentMark>,
-    gained: Recent<EntryMark>,
+    versions: RecentChanges<DocumentMark>,
+    gained: RecentChanges<EntryMark>,
 }
 
 pub(crate) struct KeptPage {
@@ -57,21 +56,6 @@ struct Slot {
     /// How many of each there had been when it was last checked.
     versions_checked: u64,
     gained_checked: u64,
-}
-
-/// The latest changes of one kind, oldest first.
-struct Recent<T> {
-    changes: VecDeque<Change<T>>,
-    count: u64,
-    /// No change that is missing from the list is later than this.
-    forgotten_through: Timestamp,
-}
-
-struct Change<T> {
-    mark: T,
-    time: Timestamp,
-    /// The highest time so far. Decisions come out of order, so `time` does not always rise.
-    highest: Timestamp,
 }
 
 /// All of a request but its time.
@@ -117,7 +101,12 @@ impl KeptPages {
     /// `clock` is above every write so far.
     pub(crate) fn new(bytes_max: usize, clock: Timestamp) -> Self {
         let requests_seen = vec![0; REQUESTS_SEEN_MAX].into();
-        Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(clock), gained: Recent::new(clock) }
+        Self {
+            pages: Cache::new(bytes_max),
+            requests_seen,
+            versions: RecentChanges::new(clock),
+            gained: RecentChanges::new(clock),
+        }
     }
 
     /// The page, if it holds at `time`, and the first time at which it no longer does.
@@ -131,11 +120,12 @@ impl KeptPages {
         if Rule::KeptPagesHeedEntries.holds() {
             // Even one from before the page's time. A read does not wait for a prepared document that fails its filter,
             // so it never fetched that one, and would overlook the later version that matches.
-            let first = self.gained.first_after(Timestamp::ZERO, gained_checked, |it| passed.contains(it));
+            let first = self.gained.first_in(passed, Timestamp::ZERO, replace(gained_checked, self.gained.count()));
             *changed_at = first.min(*changed_at);
         }
         if Rule::KeptPagesHeedVersions.holds() {
-            let first = self.versions.first_after(kept.page.time, versions_checked, |it| fetched.contains(it));
+            let first =
+                self.versions.first_to(fetched, kept.page.time, replace(versions_checked, self.versions.count()));
             *changed_at = first.min(*changed_at);
         }
         if time >= *changed_at || kept.search.collection.revision != collection.revision {
@@ -150,14 +140,14 @@ impl KeptPages {
     pub(crate) fn first_change_after(&self, time: Timestamp, search: &Search, trail: &Trail) -> Timestamp {
         let first = || {
             let (fetched, passed) = trail.extent(search)?;
-            let version = self.versions.first_after(time, &mut self.versions.through(time)?, |it| fetched.contains(it));
-            Some(version.min(self.gained.first_after(time, &mut self.gained.through(time)?, |it| passed.contains(it))))
+            let version = self.versions.first_to(fetched, time, self.versions.through(time)?);
+            Some(version.min(self.gained.first_in(&passed, time, self.gained.through(time)?)))
         };
         if Rule::ProlongOnlyUnchanged.holds() { first().unwrap_or(Timestamp::ZERO) } else { Timestamp::MAX }
     }
 
     pub(crate) fn candidacy(&self, key: PageKey, compiled_bytes: usize) -> Candidacy {
-        Candidacy { key, compiled_bytes, gained_before: self.gained.count }
+        Candidacy { key, compiled_bytes, gained_before: self.gained.count() }
     }
 
     /// For a complete page.
@@ -171,7 +161,7 @@ impl KeptPages {
     ) {
         let Some((fetched, passed)) = trail.extent(&search) else { return };
         let hash = FxBuildHasher.hash_one(&key);
-        if std::mem::replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) != hash {
+        if replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) != hash {
             return;
         }
         let from = if Rule::KeptPagesHeedStaged.holds() { page.time } else { Timestamp::MAX };
@@ -203,34 +193,15 @@ impl KeptPages {
     }
 }
 
-impl<T> Recent<T> {
-    fn new(forgotten_through: Timestamp) -> Self {
-        Self { changes: VecDeque::new(), count: 0, forgotten_through }
+impl RecentChanges<DocumentMark> {
+    fn first_to(&self, fetched: &[DocumentMark], after: Timestamp, checked: u64) -> Timestamp {
+        let firsts = fetched.iter().map(|mark| self.first_after(after, checked, mark, |it| it == mark));
+        firsts.min().unwrap_or(Timestamp::MAX)
     }
+}
 
-    fn push(&mut self, mark: T, time: Timestamp) {
-        let highest = self.changes.back().map_or(time, |last| last.highest.max(time));
-        if self.changes.len() == CHANGES_MAX
-            && let Some(first) = self.changes.pop_front()
-        {
-            self.forgotten_through = self.forgotten_through.max(first.time);
-        }
-        self.changes.push_back(Change { mark, time, highest });
-        self.count += 1;
-    }
-
-    /// How many changes came before the first one that is later than `time`, unless that may have been forgotten.
-    fn through(&self, time: Timestamp) -> Option<u64> {
-        let later = self.changes.iter().rev().take_while(|change| change.highest > time).count();
-        (self.forgotten_through <= time).then_some(self.count - later as u64)
-    }
-
-    /// The earliest time after `after` at which a change passes the test, leaving out the first `checked`. It is zero
-    /// if some have been forgotten. Brings `checked` up to date.
-    fn first_after(&self, after: Timestamp, checked: &mut u64, test: impl Fn(&T) -> bool) -> Timestamp {
-        let unchecked = (self.count - std::mem::replace(checked, self.count)) as usize;
-        let Some(first) = self.changes.len().checked_sub(unchecked) else { return Timestamp::ZERO };
-        let changes = self.changes.range(first..).filter(|change| test(&change.mark) && change.time > after);
-        changes.map(|change| change.time).min().unwrap_or(Timestamp::MAX)
+impl RecentChanges<EntryMark> {
+    fn first_in(&self, passed: &RangeInclusive<EntryMark>, after: Timestamp, checked: u64) -> Timestamp {
+        self.first_after(after, checked, passed.start(), |it| passed.contains(it))
     }
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::base::keys::{DocumentKey, index_prefix};
+use crate::data::recent_changes::Mark;
 use crate::data::search::{Leg, Search};
 
 const DOCUMENTS_MAX: usize = 64;
@@ -61,6 +62,19 @@ impl Trail {
 impl DocumentMark {
     pub(crate) fn of(key: &DocumentKey) -> Self {
         Self(FxBuildHasher.hash_one(key))
+    }
+}
+
+impl Mark for DocumentMark {
+    fn bucket(&self) -> u64 {
+        self.0
+    }
+}
+
+impl Mark for EntryMark {
+    /// By its collection and index.
+    fn bucket(&self) -> u64 {
+        FxBuildHasher.hash_one((self.0 >> 64) as u64)
     }
 }
 
