@@ -2,20 +2,24 @@
 //!
 //! Invariant: a draft changes no answer. Each part is the result of a pure function, kept with its inputs, and is given
 //! only to a caller that was about to call that function on the very same ones. Documents and collections are never
-//! changed in place while a draft holds them, so their addresses tell.
+//! changed in place while a draft holds them, so their addresses tell. A page's inputs are the entries that it passed and the
+//! documents that it fetched; see `trail`.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use waybill_document::Update;
-use waybill_protocol::{Document, Rule, Timestamp};
+use waybill_protocol::{Document, Page, Rule, Timestamp};
 
 use crate::base::keys::DocumentKey;
 use crate::data::collections::CollectionState;
 use crate::data::documents::Version;
 use crate::data::edit::Edit;
+use crate::data::kept_pages::{ChangeCounts, KeptPages};
+use crate::data::scan::Searched;
 use crate::data::search::Search;
+use crate::log::overlay::EntryNumber;
 
 /// For a read, or for each of a write's first statements. The default has none.
 #[derive(Default)]
@@ -43,6 +47,17 @@ pub(crate) struct Draft {
     bodies: [Option<Document>; 2],
     /// With its cost. The new document is fit to be stored, and has the old one's shard key.
     edit: Cell<Option<(Edit, usize)>>,
+    page: Cell<Option<Box<DraftedPage>>>,
+}
+
+/// The whole answer to a read, as of the end of time. The read had not been admitted, so anything may have been staged meanwhile.
+pub(crate) struct DraftedPage {
+    pub(crate) page: Page,
+    pub(crate) searched: Searched,
+    /// The latest entry that it shows.
+    pub(crate) seen: EntryNumber,
+    /// From before its search began.
+    pub(crate) changes: ChangeCounts,
 }
 
 /// A statement's search. A draft only lends its own, since the statement may have to wait and run again.
@@ -83,11 +98,13 @@ impl Draft {
             update,
             bodies: [None, None],
             edit: None.into(),
+            page: None.into(),
         }
     }
 
-    pub(crate) fn unsearched(self) -> Self {
-        Self { is_unsearched: true, ..self }
+    /// A worker searches once the read has been admitted, unless the page will do.
+    pub(crate) fn unsearched(self, page: Option<DraftedPage>) -> Self {
+        Self { is_unsearched: true, page: page.map(Box::new).into(), ..self }
     }
 
     pub(crate) fn with_edit(self, edit: Option<(Edit, usize)>) -> Self {
@@ -116,6 +133,17 @@ impl Draft {
         }
         drop(search);
         self.take_search(collection, time).map(Planned::Own)
+    }
+
+    /// The page, if this draft's own search would now find the same at `time`.
+    pub(crate) fn take_page(&self, kept: &KeptPages, search: &Search, time: Timestamp) -> Option<Box<DraftedPage>> {
+        let mut drafted = self.page.take()?;
+        drafted.page.time = time;
+        // At the end of time a write has no time of its own to tell it by.
+        let is_current = drafted.page.unchanged_since <= time
+            && time < Timestamp::MAX
+            && kept.is_untouched(drafted.changes, search, &drafted.searched.trail);
+        (is_current || !Rule::CheckDraft.holds()).then_some(drafted)
     }
 
     pub(crate) fn update(&self) -> Option<&Update> {

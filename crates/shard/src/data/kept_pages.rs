@@ -12,6 +12,7 @@ use std::hash::{BuildHasher, Hash};
 use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
@@ -31,13 +32,27 @@ const KEPT_BYTES_MAX: usize = 64 << 10;
 /// A guess at what a parsed filter takes, beside its patterns.
 const SEARCH_BYTES: usize = 4 << 10;
 const REQUESTS_SEEN_MAX: usize = 4096;
+/// After this many hits in a row, a page is likely to be found again.
+const HITS_TRUSTED: u8 = 4;
 
 pub(crate) struct KeptPages {
     pages: Cache<PageKey, Slot>,
     /// Hashes of recent requests. Most are never repeated, and should not push out those that are.
     requests_seen: Box<[u64]>,
+    hits: Hits,
     versions: RecentChanges<DocumentMark>,
     gained: RecentChanges<EntryMark>,
+}
+
+/// How many times in a row each request has found its page kept, by its hash. Clones share it, so that no worker reads those pages in vain.
+#[derive(Clone)]
+pub(crate) struct Hits(Arc<[AtomicU8]>);
+
+/// How many changes of each kind had been staged, whole, at some moment.
+#[derive(Clone, Copy)]
+pub(crate) struct ChangeCounts {
+    versions: u64,
+    gained: u64,
 }
 
 pub(crate) struct KeptPage {
@@ -97,20 +112,63 @@ impl PageKey {
     }
 }
 
+impl Hits {
+    pub(crate) fn are_likely(&self, key: &PageKey) -> bool {
+        self.of(key).load(Relaxed) >= HITS_TRUSTED
+    }
+
+    fn note(&self, key: &PageKey, is_hit: bool) {
+        let hits = self.of(key);
+        let before = hits.load(Relaxed);
+        let after = if is_hit { HITS_TRUSTED.min(before + 1) } else { 0 };
+        if after != before {
+            hits.store(after, Relaxed);
+        }
+    }
+
+    fn of(&self, key: &PageKey) -> &AtomicU8 {
+        &self.0[FxBuildHasher.hash_one(key) as usize % self.0.len()]
+    }
+}
+
 impl KeptPages {
     /// `clock` is above every write so far.
     pub(crate) fn new(bytes_max: usize, clock: Timestamp) -> Self {
         let requests_seen = vec![0; REQUESTS_SEEN_MAX].into();
-        Self {
-            pages: Cache::new(bytes_max),
-            requests_seen,
-            versions: RecentChanges::new(clock),
-            gained: RecentChanges::new(clock),
-        }
+        let hits = Hits((0..REQUESTS_SEEN_MAX).map(|_| AtomicU8::new(0)).collect());
+        let (versions, gained) = (RecentChanges::new(clock), RecentChanges::new(clock));
+        Self { pages: Cache::new(bytes_max), requests_seen, hits, versions, gained }
+    }
+
+    pub(crate) fn hits(&self) -> Hits {
+        self.hits.clone()
+    }
+
+    pub(crate) fn change_counts(&self) -> ChangeCounts {
+        ChangeCounts { versions: self.versions.count(), gained: self.gained.count() }
+    }
+
+    /// Whether nothing that has been staged since then lies where the search has been.
+    pub(crate) fn is_untouched(&self, since: ChangeCounts, search: &Search, trail: &Trail) -> bool {
+        trail.extent(search).is_some_and(|(fetched, passed)| {
+            self.versions.first_to(fetched, Timestamp::ZERO, since.versions) == Timestamp::MAX
+                && self.gained.first_in(&passed, Timestamp::ZERO, since.gained) == Timestamp::MAX
+        })
     }
 
     /// The page, if it holds at `time`, and the first time at which it no longer does.
     pub(crate) fn get(
+        &mut self,
+        key: &PageKey,
+        collection: &Arc<CollectionState>,
+        time: Timestamp,
+    ) -> Option<(Arc<KeptPage>, Timestamp)> {
+        let found = self.find(key, collection, time);
+        self.hits.note(key, found.is_some());
+        found
+    }
+
+    fn find(
         &mut self,
         key: &PageKey,
         collection: &Arc<CollectionState>,

@@ -373,6 +373,12 @@ impl Search {
         }
     }
 
+    /// Whether it scans one ordinary index, and has nothing left to choose.
+    pub(crate) fn is_plain_scan(&self) -> bool {
+        let is_ordinary = matches!(self.legs(), [Leg { index: Some(index), .. }] if index.spec.is_plain());
+        is_ordinary && self.rivals.is_empty() && self.sample.is_none() && self.filter.is_plain()
+    }
+
     pub(crate) fn finds_one_at_most(&self) -> bool {
         self.point().is_some() || self.unique_key().is_some()
     }

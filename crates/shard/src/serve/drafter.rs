@@ -9,25 +9,28 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use waybill_document::{Origin, PatternMeter, Update, WorkMeter, check_stored_as, trusted};
-use waybill_protocol::{Change, Document, Query, Read, Request, RequestId, Term, Timestamp, Yield};
+use waybill_protocol::{Change, Document, Expiry, Query, Read, Request, RequestId, Term, Timestamp, Yield};
 use waybill_storage::Store;
 
 use crate::base::keys::DocumentKey;
 use crate::data::Data;
 use crate::data::collections::{CollectionState, CollectionsById};
 use crate::data::documents::{Documents, Version};
-use crate::data::draft::{Draft, Drafts, Traits};
+use crate::data::draft::{Draft, DraftedPage, Drafts, Traits};
 use crate::data::edit::{Edit, key_of};
+use crate::data::kept_pages::{ChangeCounts, Hits, PageKey};
 use crate::data::scan::Source;
 use crate::data::search::Search;
 use crate::env::Env;
 use crate::env::activity::{Activity, Requester};
 use crate::env::budget::BYTES_PER_ROW;
 use crate::log::Log;
-use crate::log::overlay::View;
+use crate::log::overlay::{EntryNumber, View};
 use crate::log::staged::StagedRows;
 use crate::schedule::dating::needs_date;
 use crate::schedule::litter::Bin;
+use crate::schedule::workers::PageRead;
+use crate::serve::read;
 use crate::serve::statement::{changes_shard_key, modifies, parse_update};
 use crate::txn::context::update_context;
 use crate::txn::rank::is_all_increments;
@@ -44,6 +47,8 @@ const PARSED_BYTES_PER_BYTE: usize = 16;
 const DRAFT_BYTES: usize = 2 << 10;
 /// How far it looks for a statement's documents.
 const ROWS_MAX: u32 = 8;
+/// And for a read's.
+const PAGE_ROWS_MAX: u32 = 48;
 
 /// Drafts one batch of requests, on any thread.
 #[derive(Clone)]
@@ -52,6 +57,8 @@ pub struct Drafter {
     collections: Arc<CollectionsById>,
     staged: Arc<StagedRows>,
     documents: Arc<Documents>,
+    changes: ChangeCounts,
+    hits: Hits,
     bin: Bin,
     work: usize,
     bytes: usize,
@@ -61,13 +68,27 @@ pub struct Drafter {
 struct Drafting<'a> {
     collection: &'a Arc<CollectionState>,
     source: Source<'a>,
+    seen: &'a Cell<EntryNumber>,
+    changes: ChangeCounts,
+    hits: &'a Hits,
     bytes: usize,
 }
 
 impl Drafter {
     pub(crate) fn new(env: &Env, log: &Log, data: &Data, bin: Bin) -> Self {
         let (collections, documents) = (data.collections().shared(), data.documents().clone());
-        Self { term: env.term(), collections, staged: log.staged().clone(), documents, bin, work: 0, bytes: 0 }
+        let (changes, hits) = (data.kept_pages().change_counts(), data.kept_pages().hits());
+        Self {
+            term: env.term(),
+            collections,
+            staged: log.staged().clone(),
+            documents,
+            changes,
+            hits,
+            bin,
+            work: 0,
+            bytes: 0,
+        }
     }
 
     /// Frees the requests that the primary has finished with. Call it once a batch has been handed over.
@@ -90,7 +111,9 @@ impl Drafter {
         let (cached, seen, meter) = (store.cached(), Cell::default(), WorkMeter::start());
         let view = View::new(cached.as_deref().unwrap_or(store), &self.staged, &seen);
         let source = Source { view, documents: &self.documents, own: None, time: Timestamp::MAX, rows_max: ROWS_MAX };
-        let (mut drafting, mut statements) = (Drafting { collection, source, bytes: 0 }, Vec::with_capacity(count));
+        let mut drafting =
+            Drafting { collection, source, seen: &seen, changes: self.changes, hits: &self.hits, bytes: 0 };
+        let mut statements = Vec::with_capacity(count);
         let has_time = || self.work + meter.read() < WORK_MAX;
         while statements.len() < count && has_time() && self.bytes + drafting.bytes < BYTES_MAX {
             let patterns = PatternMeter::start();
@@ -118,7 +141,6 @@ impl Drafting<'_> {
             return None;
         }
         let mut search = self.plan(&read.query, &read.yields)?;
-        // Any other will come back to a worker once it has been admitted, unless its page has been kept.
         let is_sought = search.finds_one_at_most() || read.transaction.is_some();
         let found = is_sought.then(|| self.seek(&search, read.limit.unwrap_or(u64::MAX))).flatten();
         note_match(&mut search, &read.query, found);
@@ -126,8 +148,27 @@ impl Drafting<'_> {
         if search.point().is_some() && read.yields.projection().is_none() {
             search.filter.free_if_matched();
         }
+        let page = if is_sought { None } else { self.page(read, &mut search) };
         let draft = Draft::new(self.collection.clone(), Some(search), None);
-        Some(if is_sought { draft } else { draft.unsearched() })
+        Some(if is_sought { draft } else { draft.unsearched(page) })
+    }
+
+    /// Only for a short read, which then need not cross to a worker a second time.
+    fn page(&mut self, read: &Read, search: &mut Search) -> Option<DraftedPage> {
+        let is_simple = search.is_plain_scan()
+            && matches!(read.yields, Yield::Documents | Yield::Projected(_))
+            && Expiry::of(&read.query).is_none();
+        if !is_simple || PageKey::of(read).is_some_and(|key| self.hits.are_likely(&key)) {
+            return None;
+        }
+        let source = Source { rows_max: PAGE_ROWS_MAX, ..self.source };
+        let PageRead { page, searched, pinned, rows } = read::page(source, read, search, None).ok()?;
+        WorkMeter::note(rows * BYTES_PER_ROW);
+        let bytes: usize = page.documents.iter().map(Document::len).sum();
+        (page.resume.is_none() && pinned.is_none() && bytes <= 2 * DOCUMENT_BYTES_MAX).then(|| {
+            self.bytes += bytes;
+            DraftedPage { page, searched, seen: self.seen.get(), changes: self.changes }
+        })
     }
 
     fn change(&mut self, change: &Change) -> Option<Draft> {
