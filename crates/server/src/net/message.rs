@@ -53,17 +53,16 @@ pub(crate) enum Outgoing<M> {
 impl<M: Serialize> Outgoing<M> {
     /// Encodes a large message now, so that the links need not be held meanwhile. `shared` is as for `Frame::of`.
     pub(crate) fn prepare(message: M, shared: impl FnOnce(&M) -> Vec<&Bytes>) -> Self {
-        if encoded_size(&message) <= frame::PIECE_BYTES {
+        let bytes = encoded_size(&message);
+        Self::of_size(message, bytes, shared)
+    }
+
+    /// As `prepare`, given its `encoded_size`.
+    pub(crate) fn of_size(message: M, bytes: usize, shared: impl FnOnce(&M) -> Vec<&Bytes>) -> Self {
+        if bytes <= frame::PIECE_BYTES {
             Self::Plain(message)
         } else {
             Self::Framed(Frame::of(&message, &shared(&message)))
-        }
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        match self {
-            Self::Plain(message) => encoded_size(message),
-            Self::Framed(frame) => frame.bytes(),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Waker};
-use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage, RouterMessage};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NodeMessage, RouterMessage, encoded_size};
 
 use super::event_loop::lock;
 use super::intake::Batch;
@@ -37,6 +37,7 @@ pub(super) struct LinkThread {
     patient_requests: PatientRequests,
     /// Of this turn.
     replies: Vec<Reply>,
+    reply_bytes: usize,
     calls: Vec<Call>,
 }
 
@@ -57,6 +58,8 @@ struct Orders {
     batches_made: u64,
     batches_taken: u64,
     hand_over: Option<HandOver>,
+    /// The thread has found no replies and no calls, and will not look again unless it is woken.
+    needs_waking: bool,
 }
 
 impl LinkThread {
@@ -69,7 +72,7 @@ impl LinkThread {
         let (served, timer) = (shared.clone(), Timer::register(poll.registry())?);
         process::spawn("links", move || served.serve(poll, timer, wake))?;
         let (patient_requests, replies, calls) = Default::default();
-        Ok(Self { shared, waker, has_links: false, patient_requests, replies, calls })
+        Ok(Self { shared, waker, has_links: false, patient_requests, replies, reply_bytes: 0, calls })
     }
 
     /// For what need not keep its order. Lock the node's own links first.
@@ -120,8 +123,14 @@ impl LinkThread {
             reply if self.patient_requests.is_answered_by(reply) => Kind::Patient,
             _ => Kind::Sent,
         };
-        let message = Outgoing::prepare(message, |_| Vec::new());
-        if self.has_links { self.replies.push((link, message, kind)) } else { lock(own).post(link, &message, kind) }
+        let bytes = encoded_size(&message);
+        let message = Outgoing::of_size(message, bytes, |_| Vec::new());
+        if self.has_links {
+            self.replies.push((link, message, kind));
+            self.reply_bytes += bytes;
+        } else {
+            lock(own).post(link, &message, kind);
+        }
     }
 
     /// For a call that wakes another thread, which costs as much as serving a request.
@@ -133,17 +142,19 @@ impl LinkThread {
         if self.replies.is_empty() && self.calls.is_empty() {
             return;
         }
-        let bytes: usize = self.replies.iter().map(|(_, message, _)| message.bytes()).sum();
         let (replies, mut orders) = (self.replies.drain(..).collect(), self.shared.orders.lock());
         orders.replies.push(replies);
-        orders.reply_bytes += bytes;
+        orders.reply_bytes += std::mem::take(&mut self.reply_bytes);
         orders.calls.append(&mut self.calls);
         let has_room = orders.reply_bytes <= QUEUED_BYTES_MAX;
+        let needs_waking = std::mem::take(&mut orders.needs_waking);
         drop(orders);
         if !has_room {
             self.shared.send_replies(&mut lock(&self.shared.links));
         }
-        self.wake();
+        if needs_waking {
+            self.wake();
+        }
     }
 
     /// As `Links::backlogs`.
@@ -161,7 +172,10 @@ impl Shared {
         crate::avoid_disk_interrupts();
         let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);
         loop {
-            let calls = std::mem::take(&mut self.orders.lock().calls);
+            let mut orders = self.orders.lock();
+            orders.needs_waking = false;
+            let calls = std::mem::take(&mut orders.calls);
+            drop(orders);
             calls.into_iter().for_each(|call| call());
             let (began, mut links) = (Instant::now(), lock(&self.links));
             for event in &events {
@@ -179,7 +193,11 @@ impl Shared {
             }
             // After a long turn too, or others that want the lock might never get it.
             std::thread::sleep(TURN_GAP.saturating_sub(began.elapsed()).max(Duration::from_micros(1)));
-            timer.wait(&mut poll, &mut events, &[deadline]);
+            let mut orders = self.orders.lock();
+            orders.needs_waking = orders.replies.is_empty() && orders.calls.is_empty();
+            let orders_due = (!orders.needs_waking).then_some(began);
+            drop(orders);
+            timer.wait(&mut poll, &mut events, &[deadline, orders_due]);
         }
     }
 

@@ -22,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const DRAFT_DELAY_MAX: Duration = Duration::from_millis(100);
 /// If the node's own thread spends this share of its time waiting for a processor, the machine has none to spare.
 const QUEUED_SHARE_MAX: f64 = 0.1;
+/// A drafter of any age is safe. But it knows no later collection, and any later write where a page has been spoils that page.
+const DRAFTER_LIFETIME: Duration = Duration::from_millis(1);
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
 /// Of the load at which workers are called in. Beneath this they are let go.
 const RELEASE_SHARE: f64 = 0.85;
@@ -35,6 +37,8 @@ pub(super) struct Workers {
     /// A backup's pages wait for the disk, and its own thread never waits for them.
     reports: Pool,
     being_drafted: InProgress,
+    /// With when it was made.
+    hand_over: Option<(HandOver, Instant)>,
     mailbox: Mailbox<Mail>,
 }
 
@@ -68,12 +72,12 @@ impl Workers {
             long: Pool::new("scan", threads),
             reports: Pool::new("report", threads),
             being_drafted: InProgress::default(),
+            hand_over: None,
             mailbox,
         }
     }
 
-    /// Whether requests should be drafted. Ask at each turn, on the node's own thread.
-    pub(super) fn are_wanted(&mut self, now: Instant) -> bool {
+    fn are_wanted(&mut self, now: Instant) -> bool {
         let Load { high_from, is_high, window: (began, worked_before), .. } = self.load;
         if now >= began + LOAD_WINDOW {
             let (own, worked) = (self.load.processor.measure(), self.short.time_worked());
@@ -85,8 +89,18 @@ impl Workers {
         self.load.is_high && self.threads > 0
     }
 
-    /// Each batch comes back as `Mail::Drafted`. Only a primary drafts.
-    pub(super) fn drafting(&self, core: &Core) -> Option<HandOver> {
+    /// Present while requests should be drafted, as only a primary's are. Ask at each turn, on the node's own thread.
+    pub(super) fn drafting(&mut self, core: &Core, now: Instant) -> Option<HandOver> {
+        if !self.are_wanted(now) || core.is_retired() {
+            self.hand_over = None;
+        } else if self.hand_over.as_ref().is_none_or(|(_, made)| now >= *made + DRAFTER_LIFETIME) {
+            self.hand_over = self.new_hand_over(core).map(|hand_over| (hand_over, now));
+        }
+        self.hand_over.as_ref().map(|(hand_over, _)| hand_over.clone())
+    }
+
+    /// Each batch comes back as `Mail::Drafted`.
+    fn new_hand_over(&self, core: &Core) -> Option<HandOver> {
         let shared =
             Arc::new((core.drafter()?, core.store().shared(), self.mailbox.clone(), self.being_drafted.clone()));
         let pool = self.short.clone();
