@@ -48,16 +48,30 @@ pub(crate) struct Draft {
     /// With its cost. The new document is fit to be stored, and has the old one's shard key.
     edit: Cell<Option<(Edit, usize)>>,
     page: Cell<Option<Box<DraftedPage>>>,
+    matches: Option<Box<DraftedMatches>>,
 }
 
-/// The whole answer to a read, as of the end of time. The read had not been admitted, so anything may have been staged meanwhile.
-pub(crate) struct DraftedPage {
-    pub(crate) page: Page,
+/// A whole search, as of the end of time. Its request had not been admitted, so anything may have been staged meanwhile.
+pub(crate) struct Drafted<T> {
+    pub(crate) found: T,
     pub(crate) searched: Searched,
     /// The latest entry that it shows.
     pub(crate) seen: EntryNumber,
-    /// From before its search began.
+    /// From before it began.
     pub(crate) changes: ChangeCounts,
+}
+
+pub(crate) type DraftedPage = Drafted<Page>;
+pub(crate) type DraftedMatches = Drafted<Vec<(DocumentKey, Document)>>;
+
+impl<T> Drafted<T> {
+    /// Whether the search that made it would now find the same at `time`.
+    fn holds_at(&self, time: Timestamp, search: &Search, kept: &KeptPages) -> bool {
+        let since = self.searched.changed_at.max(search.collection.placed_as_of(Timestamp::MAX));
+        // At the end of time a write has no time of its own to tell it by.
+        let is_early_enough = (since..Timestamp::MAX).contains(&time);
+        is_early_enough && kept.is_untouched(self.changes, search, &self.searched.trail) || !Rule::CheckDraft.holds()
+    }
 }
 
 /// A statement's search. A draft only lends its own, since the statement may have to wait and run again.
@@ -99,6 +113,7 @@ impl Draft {
             bodies: [None, None],
             edit: None.into(),
             page: None.into(),
+            matches: None,
         }
     }
 
@@ -137,13 +152,17 @@ impl Draft {
 
     /// The page, if this draft's own search would now find the same at `time`.
     pub(crate) fn take_page(&self, kept: &KeptPages, search: &Search, time: Timestamp) -> Option<Box<DraftedPage>> {
-        let mut drafted = self.page.take()?;
-        drafted.page.time = time;
-        // At the end of time a write has no time of its own to tell it by.
-        let is_current = drafted.page.unchanged_since <= time
-            && time < Timestamp::MAX
-            && kept.is_untouched(drafted.changes, search, &drafted.searched.trail);
-        (is_current || !Rule::CheckDraft.holds()).then_some(drafted)
+        self.page.take().filter(|drafted| drafted.holds_at(time, search, kept))
+    }
+
+    pub(crate) fn with_matches(self, matches: Option<DraftedMatches>) -> Self {
+        Self { matches: matches.map(Box::new), ..self }
+    }
+
+    /// What `search` would find at `time`, if it is the one that this draft has lent. The transaction's own writes are left out.
+    pub(crate) fn matches(&self, kept: &KeptPages, search: &Search, time: Timestamp) -> Option<&DraftedMatches> {
+        let is_own = || self.search.borrow().as_ref().is_some_and(|own| std::ptr::eq(own, search));
+        self.matches.as_deref().filter(|drafted| is_own() && drafted.holds_at(time, search, kept))
     }
 
     pub(crate) fn update(&self) -> Option<&Update> {

@@ -74,7 +74,7 @@ pub(crate) struct Source<'a> {
     pub(crate) rows_max: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Searched {
     /// Present if the search stopped before its end.
     pub(crate) stopped_at: Option<Stop>,

@@ -16,7 +16,7 @@ use crate::data::search::{Leg, Search};
 
 const DOCUMENTS_MAX: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Trail {
     /// Whether or not they matched, or even existed.
     fetched: SmallVec<[DocumentMark; 6]>,

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use waybill_protocol::CollectionId;
 
-use crate::base::keys::{DocumentKey, EntryKey};
+use crate::base::keys::{DocumentKey, EntryKey, in_collection};
 use crate::data::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
 
 /// A transaction's own changes, arranged for its reads to merge in.
@@ -41,6 +41,11 @@ impl Writes {
         let [start, end] = first.numbered_places();
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         self.edits.range::<[u8], _>(bounds).map(|(_, edit)| edit)
+    }
+
+    pub(crate) fn has_any_in(&self, collection: CollectionId) -> bool {
+        in_collection(&self.edits, collection).next().is_some()
+            || self.shares.iter().any(|key| key.collection() == collection)
     }
 
     pub(crate) fn has_undone_in(&self, collection: CollectionId) -> bool {

@@ -16,10 +16,10 @@ use crate::base::keys::DocumentKey;
 use crate::data::Data;
 use crate::data::collections::{CollectionState, CollectionsById};
 use crate::data::documents::{Documents, Version};
-use crate::data::draft::{Draft, DraftedPage, Drafts, Traits};
+use crate::data::draft::{Draft, Drafted, DraftedMatches, DraftedPage, Drafts, Traits};
 use crate::data::edit::{Edit, key_of};
 use crate::data::kept_pages::{ChangeCounts, Hits, PageKey};
-use crate::data::scan::Source;
+use crate::data::scan::{Searched, Source};
 use crate::data::search::Search;
 use crate::env::Env;
 use crate::env::activity::{Activity, Requester};
@@ -141,16 +141,19 @@ impl Drafting<'_> {
             return None;
         }
         let mut search = self.plan(&read.query, &read.yields)?;
-        let is_sought = search.finds_one_at_most() || read.transaction.is_some();
-        let found = is_sought.then(|| self.seek(&search, read.limit.unwrap_or(u64::MAX))).flatten();
-        note_match(&mut search, &read.query, found);
+        if !search.finds_one_at_most() {
+            let page = self.page(read, &mut search);
+            if read.transaction.is_none() || page.is_some() {
+                return Some(Draft::new(self.collection.clone(), Some(search), None).unsearched(page));
+            }
+        }
+        let found = self.seek(&search, read.limit.unwrap_or(u64::MAX));
+        note_match(&mut search, &read.query, found.as_ref());
         // A projection consults the filter.
         if search.point().is_some() && read.yields.projection().is_none() {
             search.filter.free_if_matched();
         }
-        let page = if is_sought { None } else { self.page(read, &mut search) };
-        let draft = Draft::new(self.collection.clone(), Some(search), None);
-        Some(if is_sought { draft } else { draft.unsearched(page) })
+        Some(Draft::new(self.collection.clone(), Some(search), None))
     }
 
     /// Only for a short read, which then need not cross to a worker a second time.
@@ -167,7 +170,7 @@ impl Drafting<'_> {
         let bytes: usize = page.documents.iter().map(Document::len).sum();
         (page.resume.is_none() && pinned.is_none() && bytes <= 2 * DOCUMENT_BYTES_MAX).then(|| {
             self.bytes += bytes;
-            DraftedPage { page, searched, seen: self.seen.get(), changes: self.changes }
+            self.drafted(page, searched)
         })
     }
 
@@ -187,9 +190,19 @@ impl Drafting<'_> {
         };
         let mut search = target.only.is_none().then(|| self.plan(&target.query, &Yield::Documents))??;
         let found = self.seek(&search, limit);
-        let edit = found.as_ref().zip(update.as_ref()).and_then(|((key, _), update)| self.update(&search, update, key));
-        note_match(&mut search, &target.query, found);
-        Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit))
+        let first = found.as_ref().and_then(|it| it.found.first());
+        let edit = first.zip(update.as_ref()).and_then(|((key, _), update)| self.update(&search, update, key));
+        note_match(&mut search, &target.query, found.as_ref());
+        // A unique key's holder is found as quickly without.
+        let is_reusable =
+            matches!(change, Change::Lock { .. }) && search.is_plain_scan() && !search.finds_one_at_most();
+        let matches = found.filter(|it| is_reusable && it.searched.stopped_at.is_none());
+        self.bytes += matches.iter().flat_map(|it| &it.found).map(|(_, body)| body.len()).sum::<usize>();
+        Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit).with_matches(matches))
+    }
+
+    fn drafted<T>(&self, found: T, searched: Searched) -> Drafted<T> {
+        Drafted { found, searched, seen: self.seen.get(), changes: self.changes }
     }
 
     fn admit<'t>(&mut self, text: &'t Document) -> Option<&'t Document> {
@@ -201,15 +214,16 @@ impl Drafting<'_> {
         Search::new(self.collection.clone(), query, yields, Timestamp::MAX, None).ok()
     }
 
-    /// Loads its first matches, and returns the last of them.
-    fn seek(&self, search: &Search, limit: u64) -> Option<(DocumentKey, Document)> {
-        let (mut last, mut found) = (None, 0);
+    /// Loads its first matches.
+    fn seek(&self, search: &Search, limit: u64) -> Option<DraftedMatches> {
+        let mut found = Vec::new();
         let visit = &mut |key, body| {
-            (last, found) = (Some((key, body)), found + 1);
-            Ok(if found < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            found.push((key, body));
+            Ok(if (found.len() as u64) < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         };
-        WorkMeter::note(search.run(self.source, None, visit).ok()?.rows * BYTES_PER_ROW);
-        last
+        let searched = search.run(self.source, None, visit).ok()?;
+        WorkMeter::note(searched.rows * BYTES_PER_ROW);
+        Some(self.drafted(found, searched))
     }
 
     fn update(&mut self, search: &Search, update: &Update, key: &DocumentKey) -> Option<(Edit, usize)> {
@@ -238,8 +252,8 @@ impl Drafting<'_> {
     }
 }
 
-fn note_match(search: &mut Search, query: &Query, found: Option<(DocumentKey, Document)>) {
-    if let Some((_, body)) = found {
-        search.filter.note_match(&query.filter, body);
+fn note_match(search: &mut Search, query: &Query, matches: Option<&DraftedMatches>) {
+    if let Some((_, body)) = matches.and_then(|it| it.found.first()) {
+        search.filter.note_match(&query.filter, body.clone());
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use bson::RawDocumentBuf;
 use waybill_protocol::request;
 use waybill_protocol::*;
-use waybill_shard::{Shard, ShardConfig};
+use waybill_shard::{Drafts, Shard, ShardConfig};
 use waybill_storage::MemoryStore;
 
 pub(crate) type Answer = Result<Reply, Failure>;
@@ -21,6 +21,8 @@ pub(crate) struct Primary {
     /// What the router's pings ask to have kept.
     pub(crate) oldest_snapshot: Option<Timestamp>,
     pub(crate) config: ShardConfig,
+    /// They go with the next message.
+    pub(crate) next_drafts: Option<Drafts>,
     term: Term,
     serial: u64,
     /// The latest time on any reply, as a router would know it.
@@ -82,6 +84,7 @@ impl Primary {
             config,
             term,
             serial: 0,
+            next_drafts: None,
             oldest_snapshot: None,
             clock: Timestamp::ZERO,
             answers: BTreeMap::new(),
@@ -124,7 +127,8 @@ impl Primary {
     }
 
     pub(crate) fn tell(&mut self, message: RouterMessage) {
-        self.shard.handle_message(&self.store, self.now, LINK, message).unwrap();
+        let drafts = self.next_drafts.take().unwrap_or_default();
+        self.shard.handle_drafted(&self.store, self.now, LINK, message, drafts).unwrap();
     }
 
     pub(crate) fn send(&mut self, request: impl Into<Request>) -> RequestId {

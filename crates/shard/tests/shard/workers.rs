@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::*;
-use waybill_shard::{Activity, BackupScan, Requester, ScanJob, ShardConfig};
+use waybill_shard::{Activity, BackupScan, Drafts, Requester, ScanJob, ShardConfig};
 use waybill_storage::{MemoryStore, Rows, Scan, Store, StoreError, Table};
 
 use crate::primary::*;
@@ -164,6 +164,91 @@ fn a_page_is_refused_if_the_horizon_passes_its_time_while_it_is_read() {
         }
     });
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::SnapshotTooOld), "{answer:?}");
+}
+
+/// Documents 1 to 3 have no units, and 4 has five. An index has them.
+fn with_index_of_units() -> Primary {
+    let mut primary = with_workers();
+    let build = primary.add_index(rawdoc! { "key": { "units": 1 }, "name": "units" });
+    primary.call(build).unwrap();
+    (1..=4).for_each(|id| drop(primary.write(insert(id))));
+    primary.write(set(4, "units", 5));
+    primary
+}
+
+fn set(id: i32, field: &str, value: i32) -> Change {
+    update(rawdoc! { "_id": id }, (&bson::doc! { "$set": { field: value } }).try_into().unwrap())
+}
+
+/// Each changes what has no units, but for the last two.
+fn changes_of_units() -> [Change; 7] {
+    [
+        insert(5),
+        set(4, "units", 0),
+        set(1, "units", 9),
+        set(2, "seals", 1),
+        delete(rawdoc! { "_id": 3 }),
+        set(4, "units", 6),
+        set(4, "seals", 1),
+    ]
+}
+
+/// Also says whether a worker had to search again.
+fn call_drafted(primary: &mut Primary, request: Request, drafts: Drafts) -> (Answer, bool) {
+    let message = RouterMessage::Request { id: DRAFTED, request };
+    primary.shard.handle_drafted(&primary.store, primary.now, LINK, message, drafts).unwrap();
+    let scanned = primary.shard.poll_scan().map(|job| job.run(&primary.store, &Activity::default()));
+    let is_searched_again = scanned.is_some();
+    scanned.into_iter().for_each(|it| primary.shard.handle_scanned(&primary.store, primary.now, it).unwrap());
+    (primary.await_answer(DRAFTED), is_searched_again)
+}
+
+#[test]
+fn a_drafted_page_is_used_only_if_nothing_has_been_written_where_it_was_read() {
+    for (number, change) in changes_of_units().into_iter().enumerate() {
+        for is_during in [false, true] {
+            let mut primary = with_index_of_units();
+            let (read, mut drafter) = (fresh(&primary, rawdoc! { "units": 0 }), primary.shard.drafter());
+            let store = overtaken(&mut primary, |primary| drop(is_during.then(|| primary.write(change.clone()))));
+            let drafts = drafter.draft(&store, &Activity::default(), DRAFTED, &read.clone().into());
+            (!is_during).then(|| primary.write(change.clone()));
+            let (answer, is_searched_again) = call_drafted(&mut primary, read.clone().into(), drafts);
+            assert_eq!((page(answer).documents, is_searched_again), (primary.read(read).0, number < 5), "{change:?}");
+        }
+    }
+}
+
+#[test]
+fn a_drafted_page_shows_nothing_that_is_later_than_its_read() {
+    for change in changes_of_units() {
+        let mut primary = with_index_of_units();
+        let before = page(primary.call(fresh(&primary, rawdoc! { "units": 0 })));
+        primary.pass(10);
+        primary.write(change);
+        let request = Read { time: ReadTime::At(before.time), ..fresh(&primary, rawdoc! { "units": 0 }) }.into();
+        let drafts = primary.shard.drafter().draft(&primary.store, &Activity::default(), DRAFTED, &request);
+        assert_eq!(page(call_drafted(&mut primary, request, drafts).0).documents, before.documents);
+    }
+}
+
+#[test]
+fn a_drafted_lock_finds_what_others_and_its_own_transaction_have_written_since() {
+    let lock = || Change::Lock { target: Target { query: query(rawdoc! { "units": 0 }), only: None }, limit: 9 };
+    for (change, is_own) in changes_of_units().into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let [drafted, undrafted] = [true, false].map(|is_drafted| {
+            let mut primary = with_index_of_units();
+            let early = primary.alone(lock());
+            let drafts = primary.shard.drafter().draft(&primary.store, &Activity::default(), DRAFTED, &early);
+            (!is_own).then(|| primary.write(change.clone()));
+            primary.pass(10);
+            let mut transaction = primary.begin();
+            is_own.then(|| primary.write_in(&mut transaction, change.clone()));
+            primary.next_drafts = is_drafted.then_some(drafts);
+            let StatementResult::Locked(locked) = primary.write_in(&mut transaction, lock()) else { panic!("no lock") };
+            Vec::from_iter(locked.documents.into_iter().map(|it| it.body))
+        });
+        assert_eq!(drafted, undrafted, "{change:?}");
+    }
 }
 
 /// The rest of a long read of ten documents by an index, on a backup that has the primary's own store.
