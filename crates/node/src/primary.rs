@@ -81,6 +81,7 @@ impl Primary {
         if self.shard.poll_timeout().is_some_and(|due| due <= now.instant) {
             self.shard.handle_timeout(replica.store(), now)?;
         }
+        self.shard.note_break();
 
         let is_contended = self.shard.holds_up_others();
         let is_hurried =
