@@ -1,6 +1,7 @@
 //! One term as primary: carries the shard's entries and leadership checks to the replica, and their results back.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex, Now, Term};
 use waybill_replica::Replica;
@@ -9,6 +10,8 @@ use waybill_storage::{Batch, LogFiles, MarkFile, ReplicaStore, StoreError};
 
 use crate::departure::Departure;
 use crate::pace::Pace;
+
+const COMMITS_TO_RISE: u32 = 32;
 
 pub(crate) struct Primary {
     pub(crate) term: Term,
@@ -19,6 +22,8 @@ pub(crate) struct Primary {
     /// Majority-committed and not yet in the store.
     unapplied: VecDeque<Proposal>,
     pace: Pace,
+    /// It falls at once, and rises by degrees.
+    pub(crate) commit_time: Duration,
     confirming: Option<Round>,
     /// What was majority-committed at some time, until every member has it.
     unlevel: Option<(Instant, LogIndex)>,
@@ -43,6 +48,7 @@ impl Primary {
             in_flight: VecDeque::new(),
             unapplied: VecDeque::new(),
             pace: Pace::default(),
+            commit_time: Duration::ZERO,
             confirming: None,
             unlevel: None,
         }
@@ -58,6 +64,8 @@ impl Primary {
             self.shard.handle_committed(committed.number);
             committed.round.into_iter().for_each(|round| self.shard.handle_confirmed(round));
             self.pace.note_committed(now.instant, committed.proposed, committed.operations, self.in_flight.is_empty());
+            let took = now.instant - committed.proposed;
+            self.commit_time = took.min(self.commit_time + took / COMMITS_TO_RISE);
             self.unapplied.push_back(committed);
         }
         // All at once, since the overlay removes many rows in one pass.

@@ -27,6 +27,7 @@ pub struct Settings {
     pub link_hold_from_per_s: u64,
     pub worker_threads: usize,
     pub workers_from_percent: u64,
+    pub turn_gap_percent: u64,
     pub connections_max: usize,
     pub query_memory_mib: u64,
     pub query_disk_mib: u64,
@@ -106,6 +107,7 @@ impl Default for Settings {
             election_timeout_ms: 1000,
             worker_threads: (cores / 2).min(8),
             workers_from_percent: 85,
+            turn_gap_percent: 10,
             // Only as many are used as the load needs.
             router_threads: cores.min(16),
             link_hold_percent: 50,
@@ -159,6 +161,7 @@ move_mib_per_s       the pace of moving ranges into or out of a group that has t
 election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
+turn_gap_percent     how long a busy primary may let requests gather before it serves them, in hundredths of a commit's time; at most 0.6 ms [10]
 router_threads       the most threads that serve a router's clients; it uses as few as the load needs [one for each core, up to 16]
 link_hold_percent    how long a busy router's request or its reply may wait to share a packet, in hundredths of a round trip; transactions never wait [50]
 link_hold_from_per_s  the messages a second from which a router, or each four of its threads, counts as busy for that [10000]
@@ -288,6 +291,7 @@ test_commands        allow fail points; never in production [false]";
             ("test_expiry_speedup", settings.test_expiry_speedup.into(), 1..=1000),
             ("worker_threads", settings.worker_threads as u64, 0..=256),
             ("workers_from_percent", settings.workers_from_percent, 0..=100),
+            ("turn_gap_percent", settings.turn_gap_percent, 0..=100),
             ("router_threads", settings.router_threads as u64, 1..=256),
             ("link_hold_percent", settings.link_hold_percent, 0..=100),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
