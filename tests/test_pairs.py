@@ -16,6 +16,7 @@ import pytest
 from harness import Cluster, shard
 from pymongo import DeleteOne, InsertOne, UpdateOne
 from pymongo.errors import BulkWriteError, OperationFailure
+from tools import waybill
 
 COUNT, RACERS = 1100, 8
 GROUPS = ["g0", "g1", "g2"]
@@ -280,5 +281,19 @@ def test_features_keep_their_promises_together(cluster, db, kind, index, write, 
         happening.result()
         case.check()
         move(case)
+        case.check()
+        assert db.command("validate", "things")["valid"]
+
+
+@pytest.mark.parametrize("kind, index", list(zip(KINDS, itertools.cycle(INDEXES))))
+def test_every_kind_comes_back_from_a_backup_that_builds_on_another(cluster, db, kind, index, tmp_path):
+    with cluster.router(1, socketTimeoutMS=90_000) as other:
+        case = Case(db.things, other[db.name].things, kind, index, is_transaction=False)
+        case.prepare()
+        back_up = ["backup", "--uri", cluster.uri, "--slice-bytes", 16 << 10, "--out"]
+        waybill(*back_up, tmp_path / "first")
+        batch(case)
+        waybill(*back_up, tmp_path / "second", "--since", tmp_path / "first")
+        waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "second", "--collection", f"{db.name}.*", "--drop")
         case.check()
         assert db.command("validate", "things")["valid"]

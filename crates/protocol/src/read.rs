@@ -159,6 +159,8 @@ pub enum Yield {
     /// For a backup: every document that the group then held under the collection's id, orphans included. The group
     /// answers whatever version it holds, and even if the collection has since been dropped.
     Stored,
+    /// As `Stored`, for one slice of the store's keys. It goes on by its own `from`, and not by `Read::resume`.
+    Slice(Box<crate::SliceRead>),
 }
 
 impl Yield {
@@ -180,7 +182,9 @@ impl Yield {
             Self::Total => Needs::count(),
             Self::Plan(needs) => (**needs).clone(),
             Self::Partial(stages) => Partial::parse(trusted(stages)).map(Partial::into_needs).unwrap_or_default(),
-            Self::Documents | Self::Ids | Self::IdsPresentSince(_) | Self::Count | Self::Stored => Needs::default(),
+            Self::Documents | Self::Ids | Self::IdsPresentSince(_) | Self::Count | Self::Stored | Self::Slice(_) => {
+                Needs::default()
+            }
         }
     }
 

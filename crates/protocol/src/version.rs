@@ -36,6 +36,8 @@ impl VersionGate {
     pub const OUTCOME_LOGS: Self = Self(32);
     /// An archiver reads each group's changes apart, and stores them in no common order.
     pub const CHANGE_FEEDS: Self = Self(32);
+    /// A backup reads a group's documents in slices, from its secondaries.
+    pub const SLICES: Self = Self(32);
     /// A group packs the closed blocks of its ledger, and lists them packed.
     pub const PACKED_LEDGERS: Self = Self(32);
     /// The catalog keeps the highest number of each session whose outcomes were restored.

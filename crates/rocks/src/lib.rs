@@ -40,6 +40,7 @@ use waybill_storage::StoreError;
 
 pub use format::{check_format, mark_format};
 pub use given_up::SetAside;
+pub use no_wait::reading_ahead;
 pub use options::Budget;
 pub use shared::SharedStore;
 pub use store::RocksStore;

@@ -37,6 +37,11 @@ thread_local bool has_missed = false;
 constexpr int kReadsAfterMiss = 1000;
 thread_local int reads_to_check = 0;
 
+// A scan of all documents goes through hundreds of blob files side by side, each in order, and the kernel has been told that
+// they are read at random. So whenever such a scan enters another window of a file, it asks for that one and the next.
+constexpr uint64_t kWindowBytes = 64 << 10;
+thread_local bool reads_ahead = false;
+
 // False also if the kernel cannot tell: `cachestat` came with Linux 6.5.
 bool LacksPages(int fd, uint64_t offset, size_t length) {
   constexpr long kCachestat = 451;
@@ -69,6 +74,9 @@ class File : public FSRandomAccessFile {
     if (!may_wait && reads_to_check > 0) {
       reads_to_check--;
       if (LacksPages(fd_, offset, length)) return Miss();
+    }
+    if (uint64_t window = (offset + length) / kWindowBytes; reads_ahead && window != offset / kWindowBytes) {
+      posix_fadvise(fd_, window * kWindowBytes, 2 * kWindowBytes, POSIX_FADV_WILLNEED);
     }
     int flags = may_wait ? 0 : RWF_NOWAIT;
     size_t done = 0;
@@ -136,6 +144,8 @@ extern "C" void waybill_use_own_files(rocksdb_options_t* options) {
   static Env* env = NewCompositeEnv(std::make_shared<Files>()).release();
   options->rep.env = env;
 }
+
+extern "C" void waybill_set_reading_ahead(bool is_on) { reads_ahead = is_on; }
 
 extern "C" void waybill_forbid_waiting() { may_wait = has_missed = false; }
 

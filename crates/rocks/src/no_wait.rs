@@ -21,6 +21,14 @@ impl Reach {
     }
 }
 
+/// For work that reads documents in the order of their keys, if `is_sequential`. It changes only what the kernel caches.
+pub fn reading_ahead<T>(is_sequential: bool, work: impl FnOnce() -> T) -> T {
+    waybill_set_reading_ahead(is_sequential);
+    let result = work();
+    waybill_set_reading_ahead(false);
+    result
+}
+
 /// Whether this thread is within a read that has missed. What RocksDB then logs as a failure is none.
 pub(crate) fn is_after_miss() -> bool {
     waybill_is_after_miss()
@@ -34,6 +42,7 @@ pub(crate) fn use_own_files(options: &mut Options) {
 
 unsafe extern "C" {
     fn waybill_use_own_files(options: *mut rocksdb_options_t);
+    safe fn waybill_set_reading_ahead(is_on: bool);
     safe fn waybill_forbid_waiting();
     safe fn waybill_is_after_miss() -> bool;
     safe fn waybill_allow_waiting() -> bool;

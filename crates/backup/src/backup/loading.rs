@@ -156,8 +156,8 @@ impl LoadProgress {
 impl Loader<'_> {
     pub(super) fn load(&self, files: &[FileToLoad], earlier: &LoadProgress) -> Result<()> {
         let bytes_left = |it: &FileToLoad| {
-            let done = self.documents_done(it, earlier) as f64 / it.file.documents.max(1) as f64;
-            (it.file.bytes as f64 * (1.0 - done)) as u64
+            let done = self.documents_done(it, earlier) as f64 / it.file.current_documents().max(1) as f64;
+            (it.file.current_bytes() as f64 * (1.0 - done)) as u64
         };
         let progress = Progress::new(files.iter().map(bytes_left).sum(), self.mib_per_s);
         let load = |client: &mut Client, file: &FileToLoad, failure: &Failure| {

@@ -16,6 +16,8 @@ use crate::json;
 pub(super) const MANIFEST: &str = "manifest.json";
 /// The first had no outcomes. The second had no identities, and no settings of the balancer.
 const FORMAT: u32 = 3;
+/// Only a backup that has superseded documents has this one, so that release 0.4.0 can restore any other.
+const LAYERED_FORMAT: u32 = 4;
 /// Of one definition's JSON. With the levels around it, that is far less than any parser's limit.
 const LEGIBLE_DEPTH_MAX: usize = 64;
 
@@ -70,8 +72,20 @@ pub(super) struct DataFile {
     pub(super) documents: u64,
     /// Before compression.
     pub(super) bytes: u64,
+    /// The counts above include these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) superseded: Option<Superseded>,
     #[serde(skip)]
     pub(super) selection: Selection,
+}
+
+/// The documents of an earlier backup's file that had been changed or deleted by this backup's time. They are no part of it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Superseded {
+    /// Of their `Marks`.
+    pub(super) path: String,
+    pub(super) documents: u64,
 }
 
 /// Which of a file's documents belong to the collection that lists it, by their places.
@@ -96,8 +110,9 @@ impl Manifest {
         balancer: Balancer,
     ) -> Self {
         let (users, roles) = users_and_roles.into_iter().partition(|it| it.get_str("user").is_ok());
+        let is_layered = collections.iter().flat_map(|it| &it.files).any(|file| file.superseded.is_some());
         Self {
-            format: FORMAT,
+            format: if is_layered { LAYERED_FORMAT } else { FORMAT },
             time: (time.time, time.increment),
             wall_clock: Some(wall_clock.timestamp_millis() / 1000),
             collections,
@@ -125,8 +140,8 @@ impl Manifest {
         sums.check(MANIFEST, file)?;
         let value = json::parse(&text)?;
         let format = value.get("format").context("it names no format")?;
-        let is_known = (1..=FORMAT).any(|known| *format == known);
-        ensure!(is_known, "it has format {format}, and this version of Waybill reads only up to {FORMAT}");
+        let is_known = (1..=LAYERED_FORMAT).any(|known| *format == known);
+        ensure!(is_known, "it has format {format}, and this version of Waybill reads only up to {LAYERED_FORMAT}");
         Ok(serde_json::from_value(value)?)
     }
 
@@ -186,7 +201,7 @@ impl Manifest {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.files().map(|file| file.bytes).sum()
+        self.files().map(DataFile::current_bytes).sum()
     }
 
     pub(super) fn summary(&self) -> String {
@@ -240,7 +255,7 @@ impl Collection {
     }
 
     pub(super) fn documents(&self) -> u64 {
-        self.files.iter().map(|file| file.selection.count_among(file.documents)).sum()
+        self.files.iter().map(|file| file.selection.count_among(file.current_documents())).sum()
     }
 
     pub(super) fn definition(&self) -> Definition {
@@ -252,6 +267,19 @@ impl Collection {
             shard_key: self.shard_key.as_ref().map(|key| (&key.0).try_into().expect("it has been validated")),
             ..Definition::default()
         }
+    }
+}
+
+impl DataFile {
+    /// Those that are not superseded.
+    pub(super) fn current_documents(&self) -> u64 {
+        self.documents.saturating_sub(self.superseded.as_ref().map_or(0, |it| it.documents))
+    }
+
+    /// It is an estimate, if some documents are superseded.
+    pub(super) fn current_bytes(&self) -> u64 {
+        let bytes = u128::from(self.bytes) * u128::from(self.current_documents());
+        bytes.checked_div(self.documents.into()).unwrap_or(0) as u64
     }
 }
 

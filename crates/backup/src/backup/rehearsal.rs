@@ -15,11 +15,12 @@ use waybill_document::{
 };
 
 use super::checksums::Sums;
+use super::copy::{SLICES, stamps_of};
 use super::folder::Folder;
 use super::manifest::{Collection, DataFile, Manifest, plain};
 use super::omissions::{Omissions, Omitted};
 use super::unique_keys::{KeyDigest, UniqueKeys};
-use super::verify::read_file;
+use super::verify::{check_if_listed, read_file};
 use crate::definition::Definition;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
@@ -58,7 +59,7 @@ pub(super) fn rehearse(
                 failure.check()
             })?;
             digests.lock().entry(rules.namespace.clone()).or_default().merge(digest);
-            Ok(())
+            check_if_listed(folder, sums, &stamps_of(&file.path))
         };
         share(&collection.files, jobs, |_| Ok(()), check)?;
 
@@ -75,6 +76,7 @@ pub(super) fn rehearse(
             })
         })
     };
+    check_if_listed(folder, sums, SLICES)?;
     manifest.outcomes.iter().try_for_each(|file| read_file(folder, sums, file, |_| Ok(())))?;
     let roles = plain(&manifest.roles).iter().map(|it| CustomRole::from_document(it)).collect::<Result<Vec<_>, _>>();
     let roles = roles.map_err(plainly).context("a role cannot be restored")?;

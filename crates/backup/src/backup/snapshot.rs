@@ -12,6 +12,7 @@ use waybill_document::Digest;
 use waybill_protocol::RESTORING_OPTION;
 
 use super::manifest::{Balancer, Collection, extend};
+use super::slices::digest_in_slices;
 use crate::client::{ADMIN, Client, documents};
 use crate::definition::{Definition, count_in, without};
 use crate::threads::{Failure, share};
@@ -130,12 +131,20 @@ pub(super) fn list_outcomes(
     each_page(client, ADMIN, &command, visit)
 }
 
-/// Each group's documents pass through a router's thread of their own.
-pub(super) fn digest_by_group(deployment: &Deployment, client: &mut Client, collection: &Definition) -> Result<Digest> {
+/// Secondaries work it out. Until the cluster reads slices, each group's documents pass through a router's thread of their own.
+pub(super) fn digest_by_group(
+    deployment: &Deployment,
+    client: &mut Client,
+    collection: &Definition,
+    jobs: u16,
+) -> Result<Digest> {
     let (database, name) = (collection.database.as_str(), collection.name.as_str());
     let plan = client.run(database, &rawdoc! {"digestSnapshot": name})?;
     let (time, groups) = (plan.get_timestamp("atClusterTime")?, plan.get_array("groups")?);
     let groups = Vec::from_iter(groups.into_iter().flatten().filter_map(RawBsonRef::as_str));
+    if let Some(digest) = digest_in_slices(deployment, collection, &groups, time, jobs)? {
+        return Ok(digest);
+    }
     let digest = Mutex::new(Digest::default());
     let add_group = |client: &mut Client, group: &&str, failure: &Failure| {
         let command = rawdoc! {"digestSnapshot": name, "group": *group, "readConcern": at(time)};

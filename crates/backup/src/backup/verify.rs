@@ -7,11 +7,16 @@ use anyhow::{Context, Result, ensure};
 use bson::RawDocumentBuf;
 
 use super::checksums::{Summed, Sums};
+use super::copy::{SLICES, stamps_of};
 use super::folder::Folder;
-use super::manifest::{DataFile, Manifest};
+use super::manifest::{DataFile, Manifest, Superseded};
+use super::marks::Marks;
 use crate::progress::Progress;
 use crate::records::Records;
 use crate::threads::share;
+
+/// It holds one of zstd's blocks, which is then decoded in place.
+const BUFFER_BYTES: usize = 128 << 10;
 
 /// Reads every byte.
 pub(super) fn verify_contents(folder: &Folder, sums: &Sums, manifest: &Manifest, jobs: u16) -> Result<()> {
@@ -21,8 +26,10 @@ pub(super) fn verify_contents(folder: &Folder, sums: &Sums, manifest: &Manifest,
         read_file(folder, sums, file, |document| {
             progress.add(1, document.as_bytes().len() as u64);
             failure.check()
-        })
+        })?;
+        check_if_listed(folder, sums, &stamps_of(&file.path))
     };
+    check_if_listed(folder, sums, SLICES)?;
     progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify)).map(drop)
 }
 
@@ -49,14 +56,15 @@ pub(super) fn read_file(
     mut visit: impl FnMut(RawDocumentBuf) -> Result<()>,
 ) -> Result<()> {
     let damaged = || format!("{} is damaged or missing", file.path);
-    let is_inside = Path::new(&file.path).components().all(|part| matches!(part, Component::Normal(_)));
-    ensure!(is_inside, "{} is outside the backup", file.path);
+    check_inside(&file.path)?;
+    let superseded = read_superseded(folder, sums, file)?;
     let mut input = Summed::open(folder, &file.path).with_context(damaged)?;
-    let mut records = Records::new(BufReader::new(zstd::Decoder::new(&mut input)?)).storable_or_not();
+    let decoded = BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::new(&mut input)?);
+    let mut records = Records::new(decoded).storable_or_not();
     let mut count = 0;
     for (position, document) in &mut records {
         let document = document.with_context(|| position.to_string()).with_context(damaged)?;
-        if file.selection.has(count) {
+        if file.selection.has(count) && !superseded.has(count) {
             visit(document)?;
         }
         count += 1;
@@ -66,4 +74,25 @@ pub(super) fn read_file(
     sums.check(&file.path, input).with_context(damaged)?;
     ensure!(found == (file.documents, file.bytes), "{}: it has {count} documents, not {}", damaged(), file.documents);
     Ok(())
+}
+
+/// For a file of the index, which older backups lack.
+pub(super) fn check_if_listed(folder: &Folder, sums: &Sums, path: &str) -> Result<()> {
+    let check = || if sums.0.contains_key(path) { sums.check(path, Summed::open(folder, path)?) } else { Ok(()) };
+    check().with_context(|| format!("{path} is damaged or missing"))
+}
+
+pub(super) fn check_inside(path: &str) -> Result<()> {
+    let is_inside = Path::new(path).components().all(|part| matches!(part, Component::Normal(_)));
+    ensure!(is_inside, "{path} is outside the backup");
+    Ok(())
+}
+
+fn read_superseded(folder: &Folder, sums: &Sums, file: &DataFile) -> Result<Marks> {
+    let Some(Superseded { path, documents }) = &file.superseded else { return Ok(Marks::default()) };
+    check_inside(path)?;
+    let marks =
+        Marks::read(folder, sums, path, file.documents).with_context(|| format!("{path} is damaged or missing"))?;
+    ensure!(marks.count() == *documents, "{path} marks {} documents, not {documents}", marks.count());
+    Ok(marks)
 }

@@ -16,9 +16,11 @@ mod merged_outcomes;
 mod outcome_changes;
 mod outcomes;
 mod primaries;
+mod slices;
 mod snapshot;
 mod survey;
 
+use std::cell::RefCell;
 use std::sync::Mutex;
 
 use waybill_protocol::{CollectionId, Directives, Instant};
@@ -32,6 +34,8 @@ pub use self::inspect::{GroupPlan, GroupSize, Validation};
 pub use self::last_backup::LastBackup;
 pub use self::outcome_changes::{OutcomesOutline, OutcomesPage};
 pub use self::outcomes::ListedOutcomes;
+pub use self::slices::{SliceCuts, SlicePage};
+use self::snapshot::PastRoute;
 pub use self::snapshot::{SnapshotListing, SnapshotPage};
 pub use self::survey::{GroupSurvey, MemberSurvey};
 use crate::access::Access;
@@ -55,6 +59,8 @@ pub(crate) struct Shared {
 #[derive(Default)]
 pub(crate) struct Local {
     chores: Chores<Chore>,
+    /// The one that a backup last read by.
+    past_route: RefCell<Option<PastRoute>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -7,6 +7,7 @@
 //! that is done to a collection afterwards matters: not a rename, a new shard key, a move or a drop.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
@@ -15,6 +16,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Principals, Route, Stage, Sys
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, Read, ReadTime, Timestamp};
 
+use super::Admin;
 use crate::access::without_vacancies;
 use crate::ddl::{CollectionInfo, Ddl, doomed_by};
 use crate::error::{Cause, Result};
@@ -48,6 +50,28 @@ pub struct SnapshotPage {
     pub documents: Vec<Document>,
     /// Absent at the end.
     pub resume: Option<Bytes>,
+}
+
+/// One group's documents of a collection, at one time.
+pub(super) struct GroupPart {
+    pub(super) route: Arc<Route>,
+    pub(super) group: GroupId,
+    pub(super) time: Timestamp,
+}
+
+/// A collection's route at a time that has been read, which can therefore never change. Without it, each of a backup's replies
+/// would take a read of the catalog.
+#[derive(Clone)]
+pub(super) struct PastRoute {
+    time: Timestamp,
+    route: Arc<Route>,
+}
+
+impl GroupPart {
+    /// A document with no valid key, which only an earlier release can have stored, counts as having the least.
+    pub(super) fn owns(&self, document: &Document) -> bool {
+        self.route.owner(trusted(document)).unwrap_or(self.route.entry().layout.ranges[0].group) == self.group
+    }
 }
 
 impl Operation {
@@ -112,18 +136,8 @@ impl Operation {
     /// The documents that the group then owned, of the collection that then had this name.
     pub async fn read_snapshot(&mut self, namespace: &str, group: &str, resume: Option<Bytes>) -> Result<SnapshotPage> {
         perform!(self, async {
-            let (time, group) = (self.snapshot_time()?, GroupEntry::id_of(group)?);
-            if !self.worker.find_groups(&[group]).await? {
-                return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
-            }
-            let entry = self.entry_at(time, namespace).await?;
-            if entry.stage == Stage::Dropped {
-                return Err(missing(namespace));
-            }
-            let route = Route::new(entry)?;
-            // A document with no valid key, which only an earlier release can have stored, counts as having the least.
-            let owner =
-                |document: &Document| route.owner(trusted(document)).unwrap_or(route.entry().layout.ranges[0].group);
+            let part = self.group_part(namespace, group).await?;
+            let GroupPart { ref route, group, time } = part;
             let is_first = resume.is_none();
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
             let (mut pages, mut pacer) = (0, self.worker.pacer());
@@ -139,25 +153,48 @@ impl Operation {
                 (pages, bytes, gathered.resume) = (pages + 1, bytes + size, page.resume);
                 for document in page.documents {
                     pacer.pause_if_due().await;
-                    gathered.documents.extend(Some(document).filter(|document| owner(document) == group));
+                    gathered.documents.extend(Some(document).filter(|document| part.owns(document)));
                 }
                 if gathered.resume.is_none() {
                     break;
                 }
             }
-            if self.worker.may_be_successor_since(group, route.entry().id, time) {
-                self.worker.check_listed_at(group, time).await?;
-            }
-            let ddl = Ddl::of(&self.worker);
-            if time < ddl.reconcile(GroupId::CATALOG).await?.max(ddl.reconcile(group).await?) {
-                let message = "an operator has vouched for a disk since this snapshot was taken";
-                return Err(Cause::new(Code::SnapshotUnavailable, message));
-            }
-            if is_first {
-                ddl.check_had_its_ranges(group, route.entry(), time).await?;
-            }
+            self.check_part_was_whole(&part, is_first).await?;
             Ok(gathered)
         })
+    }
+
+    pub(super) async fn group_part(&self, namespace: &str, group: &str) -> Result<GroupPart, Cause> {
+        let (time, group) = (self.snapshot_time()?, GroupEntry::id_of(group)?);
+        if !self.worker.find_groups(&[group]).await? {
+            return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
+        }
+        let admin = Admin::of(&self.worker);
+        let kept = admin.local().past_route.borrow().clone();
+        if let Some(kept) = kept.filter(|it| it.time == time && it.route.entry().namespace == namespace) {
+            return Ok(GroupPart { route: kept.route, group, time });
+        }
+        let entry = self.entry_at(time, namespace).await?;
+        if entry.stage == Stage::Dropped {
+            return Err(missing(namespace));
+        }
+        let route = Arc::new(Route::new(entry)?);
+        admin.local().past_route.replace(Some(PastRoute { time, route: route.clone() }));
+        Ok(GroupPart { route, group, time })
+    }
+
+    /// Call it after reading. It fails if the group, or the catalog, has forgotten something of that time.
+    pub(super) async fn check_part_was_whole(&self, part: &GroupPart, is_first: bool) -> Result<(), Cause> {
+        let &GroupPart { ref route, group, time } = part;
+        if self.worker.may_be_successor_since(group, route.entry().id, time) {
+            self.worker.check_listed_at(group, time).await?;
+        }
+        let ddl = Ddl::of(&self.worker);
+        if time < ddl.reconcile(GroupId::CATALOG).await?.max(ddl.reconcile(group).await?) {
+            let message = "an operator has vouched for a disk since this snapshot was taken";
+            return Err(Cause::new(Code::SnapshotUnavailable, message));
+        }
+        if is_first { ddl.check_had_its_ranges(group, route.entry(), time).await } else { Ok(()) }
     }
 
     /// A recent time at which the catalog was right about who owned every key. It lags for a moment whenever a donor

@@ -2,7 +2,7 @@
 
 use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{CollectionRef, Failure, GroupId, Page, Query, Read, ReadTime, Timestamp, Yield};
+use waybill_protocol::{BackupRead, CollectionRef, Failure, GroupId, Page, Query, Read, ReadTime, Timestamp, Yield};
 
 use super::Reads;
 use crate::error::{Cause, Fault, Result, unexpected_reply};
@@ -33,7 +33,19 @@ impl Reads {
     }
 
     pub(crate) async fn read_stored(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
-        match self.call(group, Read { yields: Yield::Stored, ..read }, None).answer().await.result {
+        self.read_by_id(group, Read { yields: Yield::Stored, ..read }).await
+    }
+
+    /// `None` if the primary must be asked.
+    pub(crate) async fn read_on_secondary(&self, group: GroupId, read: BackupRead) -> Result<Option<Page>, Cause> {
+        let (page, counters) = (self.read_on_backup(group, read).await?, self.process());
+        if page.is_some() { &counters.backup_pages } else { &counters.backup_fallbacks }.increment();
+        Ok(page.map(|(page, _)| page))
+    }
+
+    /// For a read that goes by its collection's id alone, and so needs no route.
+    pub(crate) async fn read_by_id(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
+        match self.call(group, read, None).answer().await.result {
             Ok(page) => Ok(page),
             Err(Failure::StaleRouting) => {
                 let message = "the group that held the documents of that time has been removed";

@@ -137,8 +137,11 @@ impl Workers {
 
     pub(super) fn scan_as_backup(&self, core: &Core, job: BackupScan) {
         let (store, mailbox) = (core.store().shared(), self.mailbox.clone());
-        self.reports
-            .run(move |activity| mailbox.post(Mail::BackupScanned(store.read(|store| job.run(store, activity)))));
+        self.reports.run(move |activity| {
+            let scanned =
+                waybill_rocks::reading_ahead(job.is_sequential(), || store.read(|store| job.run(store, activity)));
+            mailbox.post(Mail::BackupScanned(scanned))
+        });
     }
 
     pub(super) fn handle_processor_use(&self, latest: &ProcessorUse) {

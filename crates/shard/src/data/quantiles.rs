@@ -134,6 +134,26 @@ fn row_after(view: View<'_>, start: &[u8], end: &[u8], rows: u64) -> Result<Resu
         .ok_or(0))
 }
 
+/// Rising documents beyond `start`, at which the rows up to `end` can be cut into so many parts of about one size.
+pub(crate) fn cut_documents(
+    view: View<'_>,
+    start: &[u8],
+    end: &[u8],
+    parts: u32,
+) -> Result<Vec<DocumentKey>, StoreError> {
+    let mut cuts = Vec::<DocumentKey>::new();
+    let quantiles = if parts > 1 { Quantiles::of(view, Table::Documents, start, end)? } else { None };
+    for (quantiles, part) in quantiles.iter().cycle().zip(1..parts) {
+        let (cut, _) = quantiles.at(f64::from(part) / f64::from(parts), 0.01)?;
+        // It must not fall among one document's versions.
+        let Ok(Row { document, .. }) = row_after(view, &cut, end, 0)? else { break };
+        if document.bytes()[..] > *cuts.last().map_or(start, |last| last.bytes()) {
+            cuts.push(document);
+        }
+    }
+    Ok(cuts)
+}
+
 impl Search {
     /// Ascending rows beyond `edge`, at which what is left of the scan can be cut into parts of about one size.
     pub(super) fn cuts(&self, view: View<'_>, edge: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {

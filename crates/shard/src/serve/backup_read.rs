@@ -8,10 +8,13 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use waybill_document::{Code, FilterCache};
-use waybill_protocol::{BackupPage, BackupRead, LinkId, ReadTime, RequestId, Rule, check_size, decode, encoded_size};
+use waybill_protocol::{
+    BackupPage, BackupRead, Collection, Effort, LinkId, ReadTime, RequestId, Rule, SliceRead, Yield, check_size,
+    decode, encoded_size,
+};
 use waybill_storage::{Store, StoreError, Table};
 
-use crate::base::halt::{Halt, Result, fail};
+use crate::base::halt::{Halt, Result, decode_row, fail};
 use crate::base::keys;
 use crate::data::collections::CollectionState;
 use crate::data::documents::Documents;
@@ -21,7 +24,7 @@ use crate::env::activity::{Activity, Requester};
 use crate::log::overlay::View;
 use crate::log::staged::StagedRows;
 use crate::log::timeline::stored_horizon;
-use crate::serve::{explain, read};
+use crate::serve::{explain, read, slices};
 
 /// Call `run` on any thread, and hand the result back.
 #[derive(Debug)]
@@ -40,6 +43,11 @@ pub struct BackupScanned {
 }
 
 impl BackupScan {
+    /// Whether it goes through the documents in the order of their keys, and so through each of the store's files from start to end.
+    pub fn is_sequential(&self) -> bool {
+        matches!(self.request.read.yields, Yield::Slice(_))
+    }
+
     /// It waits for the disk. `store` is absent if it has been closed. `activity` is this thread's own.
     pub fn run(self, store: Option<&dyn Store>, activity: &Activity) -> BackupScanned {
         let page = match store.map_or(Ok(BackupPage::Unavailable), |store| self.read(store, activity)) {
@@ -54,6 +62,9 @@ impl BackupScan {
 
     fn read(&self, store: &dyn Store, activity: &Activity) -> Result<BackupPage> {
         let (read, time) = (&self.request.read, self.request.read_index.time);
+        if let Yield::Slice(slice) = &read.yields {
+            return self.read_slice(store, activity, slice);
+        }
         let resume = read.resume.as_deref().filter(|_| read.time == ReadTime::At(time) && read.transaction.is_none());
         let bookmark: Bookmark = resume.and_then(|resume| decode(resume).ok()).ok_or_else(unreadable)?;
         let collection = Arc::new(self.readable_collection(store)?);
@@ -73,6 +84,26 @@ impl BackupScan {
             }
         }
         let page = BackupPage::Read(found.page.into(), explain::effort(&search, &found.searched));
+        check_size(encoded_size(&page))?;
+        Ok(page)
+    }
+
+    /// A slice is read by its collection's id, so it needs no definition: only that the documents of its time are still here.
+    fn read_slice(&self, store: &dyn Store, activity: &Activity, slice: &SliceRead) -> Result<BackupPage> {
+        let (id, time) = (self.request.read.collection.id, self.request.read_index.time);
+        activity.begin("a read", None::<Arc<CollectionState>>, Some(self.requester));
+        let (staged, seen) = (StagedRows::default(), Cell::default());
+        let page = slices::read_as_secondary(View::new(store, &staged, &seen), id, slice, time, self.rows_max)?;
+        if Rule::RecheckBackupPage.holds() {
+            // A drop turns the one row into the other in a single entry, so they are looked for in this order.
+            let definition = store.get(Table::Records, &keys::collection(id))?;
+            let is_live =
+                definition.map(|row| decode_row::<Collection>(&row)).transpose()?.is_some_and(|it| !it.dropped);
+            if !is_live && store.get(Table::Records, &keys::lingering(id))?.is_none() || time < stored_horizon(store)? {
+                return Err(unreadable());
+            }
+        }
+        let page = BackupPage::Read(page.into(), Effort::default());
         check_size(encoded_size(&page))?;
         Ok(page)
     }

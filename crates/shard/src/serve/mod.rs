@@ -20,6 +20,7 @@ mod rules;
 mod scan_job;
 mod sessions;
 mod share;
+mod slices;
 mod spanning;
 mod statement;
 mod tally;

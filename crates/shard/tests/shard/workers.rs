@@ -298,3 +298,54 @@ fn a_backup_refuses_a_page_whose_rows_may_have_gone_while_it_was_read() {
         assert!(matches!(rest, BackupPage::Refused), "{rest:?}");
     }
 }
+
+/// The stamps of a slice of ten documents, of which the first has changed after `since`, and whether each came with its body.
+fn slice_on_secondary(is_incremental: bool, meanwhile: impl FnOnce(&mut Primary)) -> Option<Vec<bool>> {
+    let mut primary = Primary::new(ShardConfig::default());
+    (1..=10).for_each(|id| drop(primary.write(insert(id))));
+    let since = page(primary.call(fresh(&primary, rawdoc! {}))).time;
+    (0..40).for_each(|_| drop(primary.write(add(1))));
+    let time = page(primary.call(fresh(&primary, rawdoc! {}))).time;
+    (0..40).for_each(|_| drop(primary.write(add(1))));
+    let task = SliceTask::Copy { since: is_incremental.then_some(since) };
+    let yields = Yield::Slice(SliceRead { slice: Slice::default(), task }.into());
+    let read = Read { yields, time: ReadTime::At(time), may_use_backups: true, ..fresh(&primary, rawdoc! {}) };
+    let admitted = page(primary.call(read.clone()));
+    assert!(admitted.documents.is_empty());
+    let request = BackupRead { read, read_index: *admitted.read_index.unwrap() }.into();
+    let job = BackupScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
+    let BackupPage::Read(page, _) =
+        job.run(Some(&overtaken(&mut primary, meanwhile)), &Activity::default()).page.unwrap()
+    else {
+        return None;
+    };
+    assert_eq!(page.documents[1], bytes(rawdoc! { "_id": 1, "units": 40 }));
+    let mut stamps = waybill_document::trusted(&page.documents[0]).get_binary("stamps").unwrap().bytes;
+    Some(std::iter::from_fn(|| Stamp::take(&mut stamps)).map(|stamp| stamp.has_body).collect())
+}
+
+#[test]
+fn a_secondary_reads_a_slice_through_a_drop_but_not_once_its_rows_may_have_gone() {
+    let drop_collection = |primary: &mut Primary| {
+        (primary.collection.dropped, primary.collection.version) = (true, primary.collection.version + 1);
+        primary.install();
+    };
+    for is_incremental in [false, true] {
+        let bodies = Some(Vec::from_iter((0..10).map(|place| place == 0 || !is_incremental)));
+        assert_eq!(slice_on_secondary(is_incremental, |_| ()), bodies);
+        assert_eq!(slice_on_secondary(is_incremental, drop_collection), bodies);
+        let free_space = |primary: &mut Primary| {
+            primary.shard.set_disk_full(true);
+            drop_collection(primary);
+            primary.pass(10_000);
+        };
+        assert_eq!(slice_on_secondary(is_incremental, free_space), None);
+        let pass_horizon = |primary: &mut Primary| {
+            for _ in 0..100 {
+                primary.write(add(1));
+                primary.pass(10_000);
+            }
+        };
+        assert_eq!(slice_on_secondary(is_incremental, pass_horizon), None);
+    }
+}

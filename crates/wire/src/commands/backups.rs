@@ -5,10 +5,14 @@ use std::collections::BTreeSet;
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 use waybill_catalog::{Action, STAGING_DATABASE, database_of};
-use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Erasure, ListedOutcomes, Operation, Permit, Result, SnapshotPage};
+use waybill_document::{Code, Digest, Error, trusted};
+use waybill_protocol::Slice;
+use waybill_router::{
+    CollectionInfo, Erasure, ListedOutcomes, Operation, Permit, Result, SliceCuts, SlicePage, SnapshotPage,
+};
 
 use super::reads::listing_cursor_option;
+use crate::arguments::Arguments;
 use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
@@ -16,6 +20,8 @@ use crate::writer::Writer;
 /// It is stored with each session that the restore erases.
 const BACKUP_NAME_BYTES_MAX: usize = 256;
 const DIGESTED_PAGES_MAX: usize = 8;
+/// An array's item begins with its type and its number.
+const ITEM_HEADER_BYTES_MAX: usize = 9;
 
 /// `{holdSnapshot: 1}` picks a time. With read concern snapshot at that time, it renews the hold.
 pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -98,21 +104,48 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
 }
 
 /// `{readSnapshot: "collection", group}` reads one group's part, and goes on from `resume`.
+///
+/// With `slice: {from, until?}`, a secondary reads only those keys, and the reply's `resume` is the next `from`. It also has the
+/// documents' `stamps`, and may leave out the bodies of those that have not changed after `since`. With `cutBytes`, it only gives
+/// `cuts` that divide the slice.
 pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (namespace, group) = (call.namespace()?, call.arguments.required::<&str>("group")?);
-    let resume = take_resume(call)?;
-    let page = operation.read_snapshot(&namespace, group, resume).await?;
-    reply_with_page(call, &page);
+    let Some(slice) = take_slice(call)? else {
+        let page = operation.read_snapshot(&namespace, group, take_resume(call)?).await?;
+        reply_with_page(call, &page);
+        return Ok(());
+    };
+    if let Some(bytes_min) = call.arguments.optional("cutBytes")? {
+        return cut_slice(call, operation, (&namespace, group), slice, bytes_min).await;
+    }
+    let since = call.arguments.optional("since")?;
+    call.finish_arguments()?;
+    let SlicePage { stamps, bodies, resume } = operation.read_slice(&namespace, group, slice, since).await?;
+    call.reply.reserve(stamps.len() + bodies.iter().map(|body| body.len() + ITEM_HEADER_BYTES_MAX).sum::<usize>());
+    call.reply.binary("stamps", &stamps);
+    reply_with_page(call, &SnapshotPage { documents: bodies, resume });
     Ok(())
 }
 
 /// `{digestSnapshot: "collection"}` picks a time, and names the groups that then had it. With read concern snapshot at that
-/// time and a `group`, it gives the digest of some of that group's part, and goes on from `resume`.
+/// time and a `group`, it gives the digest of some of that group's part, and goes on as `readSnapshot` does.
 pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (namespace, group) = (call.namespace()?, call.arguments.optional::<&str>("group")?);
     if database_of(&namespace) != STAGING_DATABASE {
         // Its `resume` would show keys to a user who may restore, but not read.
         return Err(Error::new(Code::InvalidNamespace, format!("digestSnapshot is only for {STAGING_DATABASE}")).into());
+    }
+    if let Some(group) = group
+        && let Some(slice) = take_slice(call)?
+    {
+        if let Some(bytes_min) = call.arguments.optional("cutBytes")? {
+            return cut_slice(call, operation, (&namespace, group), slice, bytes_min).await;
+        }
+        call.finish_arguments()?;
+        operation.hold_snapshot().await?;
+        let (digest, resume) = operation.digest_slice(&namespace, group, slice).await?;
+        reply_with_digest(call, digest, resume);
+        return Ok(());
     }
     let mut resume = take_resume(call)?;
     let time = operation.hold_snapshot().await?;
@@ -121,7 +154,7 @@ pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operati
         call.reply.timestamp("atClusterTime", time).fields(&rawdoc! { "groups": groups });
         return Ok(());
     };
-    let mut digest = waybill_document::Digest::default();
+    let mut digest = Digest::default();
     for _ in 0..DIGESTED_PAGES_MAX {
         let page = operation.read_snapshot(&namespace, group, resume).await?;
         page.documents.iter().for_each(|document| digest.add(waybill_document::trusted(document)));
@@ -130,9 +163,33 @@ pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operati
             break;
         }
     }
+    reply_with_digest(call, digest, resume);
+    Ok(())
+}
+
+fn reply_with_digest(call: &mut Call, digest: Digest, resume: Option<Bytes>) {
     call.reply.count("n", digest.documents).string("digest", &digest.to_string());
     resume.iter().for_each(|resume| _ = call.reply.binary("resume", resume));
+}
+
+async fn cut_slice(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    (namespace, group): (&str, &str),
+    slice: Slice,
+    bytes_min: u64,
+) -> Result<()> {
+    call.finish_arguments()?;
+    let SliceCuts { cuts, ownership } = operation.cut_slice(namespace, group, slice, bytes_min).await?;
+    call.reply.array("cuts", cuts.iter().map(|cut| &cut[..]), Writer::binary).string("ownership", &ownership);
     Ok(())
+}
+
+fn take_slice(call: &mut Call) -> Result<Option<Slice>, Error> {
+    let Some(bounds) = call.arguments.optional("slice")? else { return Ok(None) };
+    let mut bounds = call.arguments.nested("slice", bounds)?;
+    let (from, until) = (take_key(&mut bounds, "from")?.unwrap_or_default(), take_key(&mut bounds, "until")?);
+    bounds.finish().map(|()| Some(Slice { from, until }))
 }
 
 /// `{listOutcomes: 1}` gives what has committed. With read concern snapshot, it gives all that may have by that time, or
@@ -294,12 +351,16 @@ pub(super) async fn release_deletions(call: &mut Call<'_>, operation: &mut Opera
 
 /// It is the last argument.
 fn take_resume(call: &mut Call) -> Result<Option<Bytes>, Error> {
-    let resume = match call.arguments.optional("resume")? {
-        Some(RawBsonRef::Binary(resume)) => Some(Bytes::copy_from_slice(resume.bytes)),
-        Some(_) => return Err(Error::new(Code::TypeMismatch, "'resume' must be as an earlier reply gave it")),
-        None => None,
-    };
+    let resume = take_key(&mut call.arguments, "resume")?;
     call.finish_arguments().map(|()| resume)
+}
+
+fn take_key(arguments: &mut Arguments, name: &str) -> Result<Option<Bytes>, Error> {
+    match arguments.optional(name)? {
+        Some(RawBsonRef::Binary(key)) => Ok(Some(Bytes::copy_from_slice(key.bytes))),
+        Some(_) => Err(Error::new(Code::TypeMismatch, format!("'{name}' must be as an earlier reply gave it"))),
+        None => Ok(None),
+    }
 }
 
 fn reply_with_page(call: &mut Call, page: &SnapshotPage) {

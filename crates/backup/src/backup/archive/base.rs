@@ -8,12 +8,15 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use bson::RawDocument;
 use waybill_client::Deployment;
+use waybill_protocol::Slice;
 
 use super::buckets::{hash_of_id, store_by_bucket};
 use super::catalog::{id_of, read_listing};
 use super::layout::{Archive, Segment};
 use crate::backup::share::Share;
+use crate::backup::slices::{GroupPart, SLICE_BYTES_MIN};
 use crate::backup::snapshot::{Listed, holding};
 use crate::client::Client;
 use crate::progress::Progress;
@@ -80,22 +83,46 @@ impl<'a> BaseCopy<'a> {
         if groups.is_empty() {
             return Ok(());
         }
-        let copy =
-            |client: &mut Client, group: &&str, failure: &Failure| self.copy_part(client, group, &progress, failure);
+        let jobs = (usize::from(self.pace.jobs) / groups.len()) as u16;
+        let copy = |client: &mut Client, group: &&str, failure: &Failure| {
+            self.copy_part(client, group, jobs, &progress, failure)
+        };
         let copy_all = || share(&groups, self.pace.jobs, |number| Client::new(self.deployment, number), copy);
         progress.show_during(&format!("Taking a base from {} groups", groups.len()), copy_all).map(drop)
     }
 
-    fn copy_part(&self, client: &mut Client, group: &str, progress: &Progress, failure: &Failure) -> Result<()> {
+    /// It copies up to `jobs` of the group's slices at once.
+    fn copy_part(
+        &self,
+        client: &mut Client,
+        group: &str,
+        jobs: u16,
+        progress: &Progress,
+        failure: &Failure,
+    ) -> Result<()> {
         let mut documents = Vec::new();
         for listed in self.collections.iter().filter(|listed| listed.groups.iter().any(|it| it == group)) {
-            let chunks = store_by_bucket(self.archive, self.segment.number, |writer| {
-                listed.read_from(client, group, self.segment.time, |page| {
-                    page.iter().try_for_each(|document| writer.add(hash_of_id(document)?, document))?;
-                    progress.add_all(page);
-                    failure.check()
+            let part = GroupPart::to_read(&listed.definition, group, self.segment.time);
+            // An absent slice stands for the whole, in a cluster that reads no slices.
+            let copy = |client: &mut Client, slice: &Option<Slice>, own: &Failure| {
+                store_by_bucket(self.archive, self.segment.number, |writer| {
+                    let store = |page: &[&RawDocument]| {
+                        page.iter().try_for_each(|document| writer.add(hash_of_id(document)?, document))?;
+                        progress.add_all(page);
+                        own.check().and(failure.check())
+                    };
+                    match slice {
+                        Some(slice) => part.each_page(client, slice, store),
+                        None => listed.read_from(client, group, self.segment.time, store),
+                    }
                 })
-            })?;
+            };
+            let bytes_min = if jobs > 1 { SLICE_BYTES_MIN } else { i64::MAX as u64 };
+            let cut = part.cut(client, &Slice::default(), bytes_min)?;
+            let chunks = match &cut.map_or(vec![None], |cut| cut.slices.into_iter().map(Some).collect())[..] {
+                [whole] => copy(client, whole, failure)?,
+                slices => share(slices, jobs, |number| Client::new(self.deployment, number), copy)?.concat(),
+            };
             let id = id_of(listed).context("a collection is listed without its id")?;
             documents.extend(chunks.into_iter().map(|chunk| (id, chunk)));
         }

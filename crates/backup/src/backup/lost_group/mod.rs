@@ -402,7 +402,9 @@ impl<'a> Repair<'a> {
     }
 
     fn progress_of<'b>(&self, loss: &'b Loss, file: &DataFile) -> FileProgress<'b> {
-        FileProgress::read(loss, self.key_of(&file.path).to_owned())
+        // Backups that share a file differ in which of its documents they count.
+        let marks = file.superseded.as_ref().map_or("", |it| self.key_of(&it.path));
+        FileProgress::read(loss, [self.key_of(&file.path), marks].concat())
     }
 
     /// A loss has it once this backup's doubts have been named.

@@ -33,6 +33,7 @@ use crate::client::{ADMIN, Client, Target};
 use crate::local_path::check_local;
 use crate::problems::Problems;
 use crate::progress::{Progress, positive};
+use crate::threads::jobs_for_this_machine;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -78,8 +79,8 @@ pub struct RestoreArgs {
     /// Share the restore among N machines, each running the same command. The first waits for the others, and finishes it
     #[arg(long, value_name = "K/N", default_value = "1/1", conflicts_with = "lost_group")]
     part: Share,
-    /// How many files to load at once
-    #[arg(long, default_value_t = 8)]
+    /// How many files to check or load at once [default: one for each core, from 8 to 64]
+    #[arg(long, default_value_t = jobs_for_this_machine(), hide_default_value = true)]
     jobs: u16,
     /// Load no faster than this
     #[arg(long, value_parser = positive)]

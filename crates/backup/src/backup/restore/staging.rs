@@ -250,7 +250,8 @@ impl<'a> Staging<'a> {
             if part.collection.files.iter().map(|file| file.bytes * machines).sum::<u64>() <= SMALL_PART_BYTES {
                 return found.digest(client).map(Some);
             }
-            digest_by_group(deployment, client, found).map(|it| Some((it.documents, it.to_string())))
+            digest_by_group(deployment, client, found, self.plan.args.jobs)
+                .map(|it| Some((it.documents, it.to_string())))
         };
         share(
             &Vec::from_iter(self.parts_left(run)),
