@@ -49,6 +49,10 @@ pub struct Batch {
 }
 
 const HEADER_BYTES: usize = 4;
+/// An entry that has grown this large is likely to fill. Doubling its way there would copy it twice over.
+const LARGE_BYTES: usize = 96 << 10;
+/// A primary ends an entry at the first operation that takes it past a mebibyte.
+const FULL_BYTES: usize = (1 << 20) + (64 << 10);
 
 impl Default for Batch {
     fn default() -> Self {
@@ -61,6 +65,9 @@ impl Default for Batch {
 
 impl Batch {
     pub fn push(&mut self, mutation: Mutation<'_>) {
+        if self.bytes.len() >= LARGE_BYTES && self.bytes.capacity() < FULL_BYTES {
+            self.bytes.reserve_exact(FULL_BYTES - self.bytes.len());
+        }
         encode_into(&mutation, &mut self.bytes);
     }
 

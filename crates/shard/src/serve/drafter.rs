@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use waybill_document::{Origin, PatternMeter, Update, WorkMeter, check_stored_as, trusted};
-use waybill_protocol::{Change, Document, Expiry, Query, Read, Request, RequestId, Term, Timestamp, Yield};
+use waybill_protocol::{Change, Document, Expiry, Query, Read, Request, RequestId, Term, Timestamp, Write, Yield};
 use waybill_storage::Store;
 
 use crate::base::keys::DocumentKey;
@@ -100,6 +100,7 @@ impl Drafter {
     pub fn draft(&mut self, store: &dyn Store, activity: &Activity, id: RequestId, request: &Request) -> Drafts {
         let (collection, count) = match request {
             Request::Read(read) => (read.collection, 1),
+            Request::Write(write) if is_load(write) => (write.collection, write.statements.len()),
             Request::Write(write) => (write.collection, write.statements.len().min(STATEMENTS_MAX)),
             _ => return Drafts::default(),
         };
@@ -137,7 +138,7 @@ impl Drafter {
 
 impl Drafting<'_> {
     fn read(&mut self, read: &Read) -> Option<Draft> {
-        if read.resume.is_some() || matches!(read.yields, Yield::Stored) {
+        if read.resume.is_some() || matches!(read.yields, Yield::Stored | Yield::Slice(_)) {
             return None;
         }
         let mut search = self.plan(&read.query, &read.yields)?;
@@ -176,7 +177,7 @@ impl Drafting<'_> {
 
     fn change(&mut self, change: &Change) -> Option<Draft> {
         let (target, update, limit) = match change {
-            Change::Insert(document) => {
+            Change::Insert(document) | Change::InsertTwin(document) => {
                 let key = key_of(self.collection, document).ok()?;
                 let before = self.source.documents.latest_or_vacancy(self.source.view, &key).ok()?;
                 WorkMeter::note(before.body.as_ref().map_or(0, Document::len));
@@ -237,6 +238,8 @@ impl Drafting<'_> {
 
     fn edit(&mut self, key: DocumentKey, before: Version, after: Document) -> Option<(Edit, usize)> {
         let body_bytes = after.len() + before.body.as_ref().map_or(0, Document::len);
+        // An insert's document is its request's own.
+        let own_bytes = if before.body.is_some() { body_bytes } else { 0 };
         if body_bytes > 2 * DOCUMENT_BYTES_MAX || self.collection.cap.is_some() {
             return None;
         }
@@ -246,10 +249,15 @@ impl Drafting<'_> {
             Edit::plan(self.collection, key, before, Some(after), |_, _| changes_an_index = true).ok()?;
         let entry_bytes: usize = edit.entries.iter().map(|it| size_of_val(it) + it.entry.bytes().len()).sum();
         (!changes_an_index && entry_bytes <= DOCUMENT_BYTES_MAX).then(|| {
-            self.bytes += body_bytes + entry_bytes;
+            self.bytes += own_bytes + entry_bytes;
             (edit.with_delta(), rows)
         })
     }
+}
+
+/// A restore sends nothing but long batches, so only the limits on work and memory cut its drafts short.
+fn is_load(write: &Write) -> bool {
+    write.statements.first().is_some_and(|first| matches!(first.change, Change::InsertTwin(_)))
 }
 
 fn note_match(search: &mut Search, query: &Query, matches: Option<&DraftedMatches>) {

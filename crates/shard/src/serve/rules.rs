@@ -118,8 +118,9 @@ pub(super) fn checked_edit(
         }
         after => after,
     };
-    let draft = context.draft.filter(|_| provenance == Provenance::Written);
-    let edit = match draft.and_then(|draft| draft.take_edit(context.collection, &key, &before, after.as_ref())) {
+    // A draft has passed the rules for what is written, which are stricter than those for what is restored.
+    let edit = match context.draft.and_then(|draft| draft.take_edit(context.collection, &key, &before, after.as_ref()))
+    {
         Some((edit, rows)) => {
             env.charge(rows);
             env.counters_mut().drafted_edits += 1;
