@@ -167,7 +167,7 @@ fn reads_on_backups_keep_the_promises() {
     let others = [RESHAPE_SEEDS, MEMBERSHIP_SEEDS, GREY_SEEDS, YARD_SEEDS, GLOBAL_INDEX_SEEDS, PIPELINE_SEEDS];
     let firsts = [0, COUNTER_SEEDS].into_iter().chain(others.map(|seeds| seeds.start));
     // A backup refuses about one page in a thousand, and the pipelines' seeds read the most.
-    let more = [(RESHAPE_SEEDS, 60), (PIPELINE_SEEDS, 32)];
+    let more = [(RESHAPE_SEEDS, 60), (PIPELINE_SEEDS, 32), (BACKUP_SEEDS, 10)];
     let more = more.into_iter().flat_map(|(seeds, count)| (SECONDARY_SEEDS + seeds.start..).skip(8).take(count));
     let batch = passing(firsts.flat_map(|first| (SECONDARY_SEEDS + first..).take(8)).chain(more));
     assert_reached(&batch, SECONDARY_PATHS.into_iter());
