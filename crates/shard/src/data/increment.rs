@@ -358,4 +358,43 @@ mod tests {
             [first, second].iter().for_each(|(_, terms)| totals.remove(terms));
         }
     }
+
+    #[test]
+    fn increments_that_are_all_valid_are_so_in_every_combination() {
+        let decimal = |text: &str| bson::RawBson::Decimal128(text.parse().unwrap());
+        let numbers = [(-2).into(), 1.into(), 3i64.into(), (i32::MAX - 4).into(), decimal("-0.5"), decimal("2.00")];
+        let adding = |amount: &bson::RawBson| Increment {
+            filter: rawdoc! {}.into_bytes().into(),
+            update: rawdoc! { "u": { "$inc": { "count": amount.clone() } } }.into_bytes().into(),
+        };
+        let of_count = |schema| rawdoc! { "$jsonSchema": { "properties": { "count": schema } } };
+        for rule in [
+            rawdoc! { "count": { "$gt": -2, "$lte": 6 } },
+            rawdoc! { "count": { "$type": ["int", "decimal"] } },
+            of_count(rawdoc! { "bsonType": ["int", "long"], "minimum": 0 }),
+            of_count(rawdoc! { "multipleOf": 2 }),
+        ] {
+            let validator = Validator::parse(&rawdoc! { "validator": rule.clone() }).unwrap().unwrap();
+            let mut most_shared = 0;
+            // Each case has a count to start from, and three amounts.
+            for case in 0..numbers.len().pow(4) {
+                let number = |digit| &numbers[case / numbers.len().pow(digit) % numbers.len()];
+                let body = Document::from(rawdoc! { "count": number(0).clone() }.into_bytes());
+                let (mut roles, mut totals, mut outcomes) = (Roles::default(), Totals::default(), vec![body.clone()]);
+                for increment in (1..4).map(number).map(adding) {
+                    let terms = increment.terms(&mut roles).unwrap();
+                    if increment.is_valid_on(&body, &validator) && roles.all_valid(&body, &totals, &terms, &validator) {
+                        totals.add(&terms);
+                        outcomes.extend(outcomes.clone().iter().map(|it| increment.apply(it).unwrap()));
+                    }
+                }
+                assert!(
+                    outcomes[1..].iter().all(|it| validator.accepts(trusted(it)).unwrap()),
+                    "{rule:?}, case {case}"
+                );
+                most_shared = outcomes.len().ilog2().max(most_shared);
+            }
+            assert_eq!(most_shared, 3, "{rule:?}");
+        }
+    }
 }
