@@ -12,9 +12,7 @@ use waybill_protocol::Instant;
 const GAP_MAX: Duration = Duration::from_millis(4);
 /// A busy document can pass only as many transactions as fit end to end, so a vote that a queue is waiting on goes at
 /// once. But such entries average no more than one in this time: thousands of increments a second do best in batches.
-fn hurried_gap() -> Duration {
-    Duration::from_micros(waybill_protocol::knob!("WB_GAP", 1000))
-}
+const HURRIED_GAP: Duration = Duration::from_millis(1);
 const HURRIED_BURST: u32 = 4;
 const HURRIED_IN_FLIGHT_MAX: usize = 8;
 /// An entry with this many operations shows that more are on their way.
@@ -34,8 +32,8 @@ impl Pace {
     pub(crate) fn note_proposed(&mut self, now: Instant, was_hurried: bool) {
         self.next_entry = Some(now + GAP_MAX);
         if was_hurried {
-            let unused_since = Instant(now.0.saturating_sub(hurried_gap() * HURRIED_BURST));
-            self.next_hurried = self.next_hurried.clamp(unused_since, now) + hurried_gap();
+            let unused_since = Instant(now.0.saturating_sub(HURRIED_GAP * HURRIED_BURST));
+            self.next_hurried = self.next_hurried.clamp(unused_since, now) + HURRIED_GAP;
         }
     }
 
@@ -58,7 +56,7 @@ impl Pace {
 
     /// Any transaction waits for three entries in turn, so those are hurried too, while that leaves half a burst for queues.
     pub(crate) fn has_ration_to_spare(&self, now: Instant) -> bool {
-        self.next_hurried + hurried_gap() * (HURRIED_BURST / 2) <= now
+        self.next_hurried + HURRIED_GAP * (HURRIED_BURST / 2) <= now
     }
 
     pub(crate) fn may_propose(&mut self, now: Instant) -> bool {

@@ -111,7 +111,7 @@ impl Primary {
             self.pace.note_proposed(proposed, is_hurried);
         }
         // While entries flow briskly, a check waits for the next of them and costs no messages of its own.
-        if self.confirming.is_none() && !(waybill_protocol::knob!("WB_CONFIRM", 0) == 0 && self.pace.is_brisk() && self.pace.poll_timeout().is_some()) {
+        if self.confirming.is_none() && !(self.pace.is_brisk() && self.pace.poll_timeout().is_some()) {
             self.confirming = self.shard.take_confirmation().inspect(|_| replica.confirm());
         }
         Ok(())

@@ -61,11 +61,6 @@ impl<M: Clone> Network<M> {
     }
 
     pub(crate) fn latency(&mut self) -> Duration {
-        if waybill_protocol::knob!("WB_EVEN", 0) == 1 {
-            let is_late = self.dice.chance(waybill_protocol::knob!("WB_LATE", 0) as f64 / 1000.0);
-            let late = if is_late { self.dice.span(micros(1)..=self.latency_max * 12) } else { Duration::ZERO };
-            return late + self.dice.span(self.latency_max * 4 / 10..=self.latency_max * 6 / 10);
-        }
         self.dice.span(micros(50)..=self.latency_max)
     }
 

@@ -6,4 +6,3 @@ pub(crate) mod keys;
 pub(crate) mod rota;
 pub(crate) mod short_bytes;
 pub(crate) mod wait;
-pub(crate) mod trace;

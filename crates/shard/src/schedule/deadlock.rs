@@ -106,13 +106,9 @@ impl Scheduler {
         let review_at = woundable_at.filter(|&at| at > env.now().instant).fold(review_at, Instant::min);
         let others: Vec<_> = others.map(|&holder| (holder, grounds_to_wound(env, txns, holder, key, task))).collect();
         let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.rank);
-        let holds_more = waybill_protocol::knob!("K16", 0) == 1 && !is_read_lock(&task.request) && (matches!(&task.request, Request::Write(waybill_protocol::Write { scope: waybill_protocol::WriteScope::Transaction { contended: true, .. }, .. })) || waiter.and_then(|(it, _)| txns.open().get(it)).is_some_and(|it| !it.writes.shares.is_empty()));
         let (key, for_a_read, mut victims) = (key.clone(), is_read_lock(&task.request), Vec::new());
         for (holder, grounds) in others {
-            let by_rank = waybill_protocol::knob!("K2", 0) == 1 && for_a_read && grounds == Some(AbortReason::Deadlock)
-                && matches!(&key, LockKey::Document(document) if txns.open().get(holder).is_some_and(|it| it.read_locks.documents().any(|it| it == document)));
-            let grounds = grounds.filter(|_| !by_rank);
-            if !txns.lapse_read_lock(env, log, &key, holder, grounds.is_some(), rank, holds_more) {
+            if !txns.lapse_read_lock(env, log, &key, holder, grounds.is_some(), rank) {
                 victims.extend(grounds.map(|reason| (holder, reason)));
             }
         }
@@ -175,10 +171,6 @@ fn grounds_to_wound(
         (Stall::Running, _) => None,
         (Stall::Stranded, _) => Some(AbortReason::WoundedStranded),
         (Stall::Waiting, since) if now - since < patience.before_wounding(now) => None,
-        (Stall::Waiting, since) if !txns.locks().is_held_alone(key) && now - since < patience.before_wounding(now) * waybill_protocol::knob!("K12", 1) as u32 && now - since < patience.longest(now) => None,
-        (Stall::Waiting, since) if waybill_protocol::knob!("K13", 0) == 1 && now - since < patience.longest(now) && !matches!(&waiter.request, Request::Write(waybill_protocol::Write { scope: waybill_protocol::WriteScope::Transaction { contended: true, .. }, .. })) && writer(&waiter.request).and_then(|(it, _)| txns.open().get(it)).is_none_or(|it| it.locks.is_empty()) && !txns.locks().is_held_alone(key) => None,
-        (Stall::Waiting, since) if waybill_protocol::knob!("K14", 0) == 1 && now - since < patience.longest(now) && is_read_lock(&waiter.request) && !txns.locks().is_held_alone(key) => None,
-        (Stall::Waiting, since) if waybill_protocol::knob!("K14", 0) == 2 && now - since < patience.longest(now) && !txns.locks().is_held_alone(key) => None,
         (Stall::Waiting, _) if writer(&waiter.request).is_some_and(precedes) => Some(AbortReason::Deadlock),
         (Stall::Waiting, since) => (now - since >= patience.longest(now)).then_some(AbortReason::WoundedWaiting),
     }

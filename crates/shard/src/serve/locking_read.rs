@@ -9,7 +9,6 @@ use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{Halt, Result, conflict};
 use crate::base::keys::DocumentKey;
-use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
 use crate::data::edit::key_of;
 use crate::data::search::Search;
@@ -79,14 +78,7 @@ fn claim_matches(
 ) -> Result<Option<Claimed>> {
     env.charge(ROWS_PER_STATEMENT);
     read::read_at(env, log, data, txns, context.collection, context.snapshot)?;
-    let (search, awaited) = match statement::ready_search(env, log, data, txns, context, target) {
-        // What it finds is no answer yet, but shows which queue to join.
-        Err(Halt::Wait(wait @ Wait::ToRead(_))) if waybill_protocol::knob!("K1", 0) > 0 => {
-            (statement::search_for(env, log, data, context, target)?, Some(wait))
-        }
-        search => (search?, None),
-    };
-    let mut documents = Vec::new();
+    let (search, mut documents) = (statement::ready_search(env, log, data, txns, context, target)?, Vec::new());
     if search.may_have_twins {
         return Ok(None);
     }
@@ -104,27 +96,10 @@ fn claim_matches(
     {
         return Ok(None);
     }
-    if let Some(wait) = awaited {
-        let lock_of = |key: &DocumentKey| LockKey::Document(key.clone());
-        let busy = documents.iter().position(|(key, _)| txns.locks().check_free(lock_of(key), Some(attempt)).is_err());
-        let Some(place) = busy else { return Err(wait.into()) };
-        let end = if waybill_protocol::knob!("K1", 0) == 2 { documents.len() } else { place };
-        for (key, _) in &documents[..end] {
-            if txns.locks().check_free(lock_of(key), Some(attempt)).is_ok() {
-                txns.hold_provisionally(env, attempt, key);
-            }
-        }
-        return Err(Wait::ToWrite(lock_of(&documents[place].0)).into());
-    }
     for (place, (key, _)) in documents.iter().enumerate() {
         match txns.claim(env, log, data, context, key) {
             Err(Halt::Wait(wait)) => {
-                let end = if waybill_protocol::knob!("K1", 0) == 2 { documents.len() } else { place };
-                for (key, _) in &documents[..end] {
-                    if txns.locks().check_free(LockKey::Document(key.clone()), Some(attempt)).is_ok() {
-                        txns.hold_provisionally(env, attempt, key);
-                    }
-                }
+                documents[..place].iter().for_each(|(free, _)| txns.hold_provisionally(env, attempt, free));
                 return Err(wait.into());
             }
             claimed => claimed?,

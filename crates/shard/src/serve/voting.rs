@@ -54,7 +54,7 @@ pub(super) fn serve_commit(
         CommitRequest::Claim(claim) => {
             let claim_results = ledger.rule_on_claim(cached, log, claim)?;
             // A write's claim holds no lock, so it leaves the ration of hurried entries to those that do.
-            if !claim.is_for_write() && waybill_protocol::knob!("WB_CLAIM", 1) == 1 {
+            if !claim.is_for_write() {
                 log.note_round_of_transaction(claim.is_contended);
             }
             (Reply::ClaimResults(claim_results), Safety::Logged)

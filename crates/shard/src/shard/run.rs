@@ -25,7 +25,6 @@ pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Box<Task>) -> 
         return Ok(());
     }
     shard.log.take_seen();
-    crate::base::trace::NOW.set((shard.env.now().wall.to_unix().as_micros(), shard.env.group().0));
     task::show_activity(&shard.env, &shard.data, task.id, &task.request);
     let cached = Cached::for_request(store, &task.request, &mut task.parks);
     shard.scheduler.offer_worker(&shard.env, &mut task, cached.is_some());
@@ -45,9 +44,6 @@ pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Box<Task>) -> 
         &mut task,
     );
     let outcome = wait_for_misses(outcome, cached);
-    if crate::base::trace::on() {
-        crate::base::trace::request(&task, &outcome);
-    }
     if let Err(Halt::Wait(Wait::Disk(misses))) = &outcome {
         task.parks.note(misses);
     }
@@ -97,7 +93,6 @@ pub(super) fn run_woken(shard: &mut Shard, store: &dyn Store) -> Result<(), Stor
 }
 
 pub(super) fn review_waiters(shard: &mut Shard, store: &dyn Store) -> Result<(), StoreError> {
-    crate::base::trace::NOW.set((shard.env.now().wall.to_unix().as_micros(), shard.env.group().0));
     // Listed first, so that a request that yields again waits for the next call.
     let (slice, spent_before) = (shard.env.config().rows_per_turn as usize, shard.env.spent());
 

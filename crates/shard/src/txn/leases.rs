@@ -57,7 +57,7 @@ impl Transactions {
             }
             _ => true,
         };
-        if env.now().instant < self.leases.suspended_until || waybill_protocol::knob!("KNOLEASE", 0) == 1
+        if env.now().instant < self.leases.suspended_until
             || open.locks.len() > LOCKS_MAX
             || !open.writes.shares.is_empty()
             || !open.locks.iter().all(is_quiet)

@@ -170,9 +170,6 @@ impl Locks {
 
     /// Returns whether the lock is new to this holder.
     pub(crate) fn acquire(&mut self, key: LockKey, mode: Mode, holder: Attempt) -> bool {
-        if crate::base::trace::on() && matches!(key, LockKey::Document(_)) && self.mode_held_by(&key, holder).is_none() {
-            crate::base::trace::say(format_args!("{} lock {} {mode:?}", crate::base::trace::who(holder), crate::base::trace::key(&key)));
-        }
         let lock = self.by_key.entry(key).or_default();
         if lock.holders.contains(&holder) {
             return false;
@@ -189,9 +186,6 @@ impl Locks {
     pub(crate) fn release(&mut self, keys: Vec<LockKey>, holder: Attempt) {
         for key in keys {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
-            if crate::base::trace::on() && matches!(key, LockKey::Document(_)) {
-                crate::base::trace::say(format_args!("{} unlock {}", crate::base::trace::who(holder), crate::base::trace::key(&key)));
-            }
             lock.holders.remove(holder);
             lock.followers.remove(holder);
             if lock.holders.is_empty() && std::mem::take(&mut lock.is_prepared) {

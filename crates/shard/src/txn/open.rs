@@ -307,7 +307,6 @@ impl Transactions {
             self.open.ended_order.push_back((env.now().instant, attempt));
         }
         if let Some(open) = self.open.remove(attempt) {
-            crate::base::trace::say(format_args!("{} abort {reason:?}", crate::base::trace::who(attempt)));
             for key in &open.writes.shares {
                 self.escrow.withdraw(key, attempt);
             }

@@ -44,10 +44,7 @@ impl Patience {
     /// about to commit, and on a busy document each needless wound brings a rerun that is older still, and wounds in
     /// its turn.
     pub(crate) fn before_wounding(&self, now: Instant) -> Duration {
-        match waybill_protocol::knob!("WB_WOUND", 0) {
-            0 => WOUND_AFTER.max(self.voting_time(now)),
-            us => Duration::from_micros(us),
-        }
+        WOUND_AFTER.max(self.voting_time(now))
     }
 
     /// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue

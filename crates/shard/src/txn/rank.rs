@@ -31,14 +31,7 @@ const STATEMENT_BYTES_MAX: usize = 4 << 10;
 pub(crate) fn rank(request: &Request, now: Timestamp) -> Timestamp {
     match request {
         Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
-            let is_read = crate::txn::read_locks::is_read_lock(request);
-            let lead = match (waybill_protocol::knob!("K8", 0), is_read) {
-                (1, true) => false,
-                (3, _) => *contended && is_all_increments(request),
-                _ => *contended,
-            };
-            let extra = if waybill_protocol::knob!("K8", 0) == 2 && lead && !is_read { Duration::from_secs(8) } else { Duration::ZERO };
-            age.before(head_start(*age, lead, now) + extra)
+            age.before(head_start(*age, *contended, now))
         }
         _ => in_stretch(now, STRETCH_MS_MIN),
     }
@@ -60,7 +53,7 @@ pub(crate) fn priority_batch(
     let Request::Write(Write { scope, .. }) = request else { return None };
     let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
     let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
-    let stretch_ms = waited_ms.clamp(waybill_protocol::knob!("KMIN", STRETCH_MS_MIN), waybill_protocol::knob!("KMAX", STRETCH_MS_MAX)).next_power_of_two();
+    let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
     let rank = in_stretch(*age, stretch_ms).before(head_start(*age, *contended, now));
     (rank < present && belongs(request)).then_some(rank)
 }

@@ -133,10 +133,9 @@ impl Transactions {
         holder: Attempt,
         at_once: bool,
         rank: Option<Timestamp>,
-        holds_more: bool,
     ) -> bool {
         let (LockKey::Document(key), Some(open)) = (lock, self.open.get(holder)) else { return false };
-        let gives_way = open.stall.0 != Stall::Running && (rank.is_some_and(|rank| rank < open.rank) || holds_more);
+        let gives_way = open.stall.0 != Stall::Running && rank.is_some_and(|rank| rank < open.rank);
         let time_to_write = self.patience.longest(env.now().instant);
         let lapses = |held: &ReadLock| {
             held.key == *key && (at_once || gives_way || env.now().instant - held.taken >= time_to_write)

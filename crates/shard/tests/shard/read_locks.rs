@@ -222,28 +222,6 @@ fn a_read_of_two_documents_keeps_the_first_while_it_waits_for_the_second() {
     }
 }
 
-#[test]
-fn so_it_does_if_the_second_is_prepared_and_it_then_sees_that_commit() {
-    let mut primary = primary();
-    primary.write(Change::Insert(bytes(rawdoc! { "_id": 2, "count": 0 })));
-    let mut holder = primary.begin();
-    primary.write_in(&mut holder, update(rawdoc! { "_id": 2 }, rawdoc! { "$set": { "count": 7 } }));
-    let Vote::Prepared { time, .. } = primary.prepare(&holder, &[GroupId(0), GroupId(1)]) else { panic!("no vote") };
-    let [mut reader, mut later] = [(); 2].map(|()| {
-        primary.pass(1);
-        primary.begin()
-    });
-    let both = Target { query: query(rawdoc! { "_id": { "$in": [1, 2] } }), only: None };
-    let read = primary.send_in(&mut reader, Change::Lock { target: both, limit: 2 }, true);
-    let write = primary.send_in(&mut later, recount(1), true);
-    primary.pass(20);
-    assert!(primary.answer(write).is_none() && primary.answer(read).is_none());
-    primary.call(request::Decide { attempt: holder.participation.attempt, decision: Decision::Commit(time) }).unwrap();
-    let StatementResult::Locked(locked) = result(primary.await_answer(read)) else { panic!("nothing was locked") };
-    let expected = [rawdoc! { "_id": 1, "count": 0 }, rawdoc! { "_id": 2, "count": 7 }].map(bytes);
-    assert_eq!(Vec::from_iter(locked.documents.into_iter().map(|it| it.body)), expected);
-}
-
 /// A successor cannot tell that it had written nothing, so it is run again, as a writer is.
 #[test]
 fn a_reader_whose_lock_went_with_its_primary_is_refused_its_next_statement_there() {

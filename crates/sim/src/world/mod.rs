@@ -38,7 +38,7 @@ use crate::workload::SharedLedger;
 
 pub(crate) const MEMBERS: usize = 3;
 /// Far more than any run needs, so that a livelock fails in place of hanging.
-const EVENTS_MAX: u64 = 50_000_000;
+const EVENTS_MAX: u64 = 5_000_000;
 
 /// The cluster's size and settings, none of which may change an answer.
 #[derive(Clone, Debug)]
