@@ -274,4 +274,6 @@ The problem, the options that were tried, and why one was chosen.
 | [A plain write is never sent back](plain-writes-keep-waiting.md) | 2027-01-10 | current |
 | [Placing claim replicas by zone and by load](placing-claim-replicas.md) | 2027-01-10 | current |
 | [Reads that are never followed by a write take no lock](readers-that-never-write.md) | 2027-01-10 | current |
+| [Sharing increments of real money](sharing-money.md) | 2027-01-10 | current |
 | [Waiters give their connections back](full-pools.md) | 2027-01-10 | current |
+| [What a hold is made of, and why the busiest item is no faster](what-a-hold-is-made-of.md) | 2027-01-10 | current |

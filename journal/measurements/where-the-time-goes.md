@@ -114,7 +114,7 @@ Machines' shares cover the arrivals only, so they end before the first generator
 2. **Stop a backlog from feeding itself.** From half the peak to the peak, wounds rise from 32 a second to between 900 and 3,000, and requests for each write from 12 to between 15 and 17.
    Three runs at the peak with three threads (`even`, `peak` and `again-3`) did 8,842, 5,612 and 5,552 moves a second, while plain writes nearly kept up. The stock's statements are then a move's longest phase, and the slowest moves queue and rerun.
 3. **Give the hubs' deciding threads less to do.** They run or wait for a processor 97 to 98% of the time, and about two thirds of all waiting requests are there in `even` and `peak`. Fewer packets do not free them: with one router thread it is 89 to 97%.
-4. **The busiest item needs a shorter hold.** It is served at 19 moves a second, and collapses at 95, with a round trip of 4.9 ms. It makes the longest tail: in `peak`, 90% of generators had finished after 81 s, and its own after 137.
+4. **The busiest item needs a shorter hold.** It is served at 19 moves a second, and collapses at 95, with a round trip of 4.9 ms ([its own router's was 29](../decisions/what-a-hold-is-made-of.md#the-collapse-at-full-size-was-a-cap)). It makes the longest tail: in `peak`, 90% of generators had finished after 81 s, and its own after 137.
 5. **One stalled router decides the p99.** In the steps below, one whose machine lost 54 to 68% of its time fell behind from 28,000 writes a second, and never caught up. The p99 was then 21 to 36 s, and 0.5 to 1.8 s at the median router.
    Each generator uses only its own router. A driver that knew all twenty could have avoided it.
 6. **A claim nearly doubles a write,** at every load: 8.5 to 15 ms, 19 to 35, and 39 to 75. A read by key takes as long as a replicated write.
