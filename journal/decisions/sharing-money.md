@@ -15,5 +15,20 @@ so all of a document's pending increments are held to one validator, or to none.
 
 Format 31 took a field with a decimal bound to be fixed. It still is, unless the same statement adds to it, so that old prepare records read as they did. The rest waits for the gate `WIDER_SHARES`.
 
+## What it gains
+
+Sixty-four clients of the Go driver each committed one increment of one document, over and over for 1.5 s, in one group whose processes were 1.1 to 1.6 ms apart. The builds took turns three times on eight shared cores, and every total was right.
+The old one is a release build and the new one a `quick` build, so the first row does not compare them.
+
+| Transactions a second | b746c952 | After |
+|---|--:|--:|
+| Integers | 3,730, 3,433, 4,894 | 3,265, 3,564, 3,442 |
+| `Decimal128` | 266, 279, 344 | 2,821, 3,892, 3,821 |
+| Under a `$jsonSchema` | 261, 322, 340 | 3,196, 4,229, 3,080 |
+| `findOneAndUpdate` that shows another field | 260, 338, 328 | 2,444, 3,613, 3,344 |
+| `findOneAndUpdate` that shows the counter | 231, 337, 342 | 204, 287, 266 |
+
+## What checks it
+
 The protocol is the model `escrow`'s: a validator is one more guard that must hold under every outcome. The simulator's counters are still integers with no validator.
 `tests/test_shared_money.py` has the stories, and a unit test tries every combination of three increments under four rules.
