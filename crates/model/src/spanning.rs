@@ -1,7 +1,7 @@
 //! No two documents have one key of a unique index that spans groups, though no write to them is a transaction across groups.
 //!
 //! There is one key, and each writer has a shard key of its own. A writer takes its ticket from the index shard or from its own
-//! clock, which may be far behind. Documents are deleted, primaries are replaced and ranges move at any step. A group is one
+//! clock, which may be behind or ahead. Documents are deleted, primaries are replaced and ranges move at any step. A group is one
 //! sequential process here, and its clock survives an election, as the ceiling sees to.
 
 use stateright::{Model, Property};
@@ -124,8 +124,13 @@ impl Model for Spanning {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let placed = |owners| State { route: Route { owners, ..Route::default() }, ..State::default() };
-        vec![placed([0, 0, 1]), placed([0, 1, 0]), placed([0, 1, 2])]
+        let placed = |owners| {
+            let mut state = State { route: Route { owners, ..Route::default() }, ..State::default() };
+            let level = state.clone();
+            state.writers[0].clock = 2;
+            [level, state]
+        };
+        [placed([0, 0, 1]), placed([0, 1, 0]), placed([0, 1, 2])].concat()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
