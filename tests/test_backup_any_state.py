@@ -310,7 +310,7 @@ def test_a_restore_replaces_a_view_with_a_collection(pair, old, tmp_path):
         ({"indexes": [{"key": {"site": 1}, "name": "one", "unique": True}]}, "duplicate key"),
         ({"indexes": [{"key": {"tags": "hashed"}, "name": "one"}]}, "array"),
         ({"indexes": [{"key": {"a": 1}, "name": "one"}, {"key": {"b": 1}, "name": "one"}]}, "same name"),
-        ({"shard_key": {"site": 1}, "indexes": [{"key": {"n": 1}, "name": "one", "unique": True}]}, "shard key"),
+        ({"shard_key": {"site": 1}, "indexes": [{"key": {"n": 1}, "name": "one", "prepareUnique": True}]}, "shard key"),
         ({"options": {"validator": "text"}}, "must be an object"),
         ({"indexes": [{"key": {"a": 1}, "name": "one", "partialFilterExpression": {"$nothing": 1}}]}, "$nothing"),
         ({"options": {"viewOn": "other", "pipeline": [{"$nothing": 1}]}}, "$nothing"),
