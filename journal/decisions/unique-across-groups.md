@@ -44,6 +44,24 @@ A transaction cannot know its keys beforehand without running twice. It writes f
 
 A query by the value asks two groups at most, or one if nobody has it.
 
+One PyMongo client, five groups on eight cores, data in memory, a development build, and 500-byte documents. Each figure is the range of three runs' medians, in milliseconds.
+
+| | Not unique | Spanning | Spanning, `global: false` | An owner's document, in a client's transaction |
+|---|---|---|---|---|
+| An insert | 1.72-1.75 | 2.46-2.62 | 2.08-2.21 | 3.35-3.64 |
+| An update of another field | 1.68-1.86 | 1.82-1.88 | 1.77-1.96 | |
+| An update of the value | 1.89-1.96 | 3.08-3.38 | 2.77-2.99 | |
+| A deletion | 1.76-1.97 | 1.75-1.97 | 1.57-1.81 | |
+| An insert in a transaction | 2.15-2.28 | 2.60-2.86 | 2.45-2.58 | |
+| 1,000 inserts, unordered | 14-16 | 23-25 | 23-27 | |
+| 1,000 inserts, ordered | 591-639 | 655-734 | 700-732 | |
+| `findOne` by the value | 1.09-1.12 | 1.45-1.63 | 1.06-1.31 | |
+
+An index of 200,000 documents took 2.4 s until its entries were ready, against 0.23 s for one that is not unique.
+
+We expected entries to be quicker even here. On five idle groups, asking all is: a check logs nothing, and all go in one round. Entries are kept from three groups on all the same,
+since without them every insert costs each group a request, and waits for any group's election.
+
 ## What is left
 
 - A write of a new value waits for its one index shard's election. Two of three would avoid that, for a third group in every insert.
