@@ -230,6 +230,7 @@ impl Operation {
                     rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await
                 }
             };
+            self.place().inspect(|place| place.note_word());
             self.cost.iter().for_each(|cost| cost.note_answer(route, &answer));
             if !matches!(answer.result, Err(Failure::Replaced)) {
                 guard.after_reply(dispatch, sent_under, &mut answer).await?;

@@ -63,6 +63,9 @@ impl Runtime {
                 self.way_for(&entrant, &named)
             }
         };
+        let is_free_to_begin = entrant.begins_transaction && entrant.rerun.is_none() && !gate.borrow().is_limited(way);
+        let way =
+            is_free_to_begin.then(|| gate.borrow_mut().way_for_new_kind(entrant.kind, now)).flatten().unwrap_or(way);
         if let Some(place) = gate.borrow_mut().try_enter(way, entrant.kind, now) {
             return Ok(place);
         }

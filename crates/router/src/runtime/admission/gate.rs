@@ -10,6 +10,7 @@ use super::itineraries::Itineraries;
 use super::lane::{Lane, Load};
 use super::line::Line;
 use super::place::Place;
+use super::ramp::Ramp;
 use super::status::{Board, Bottleneck, LineStatus};
 use crate::runtime::links::Links;
 
@@ -31,6 +32,9 @@ const GROUP_FLOOR: usize = 2;
 /// With fewer requests out to a group, this thread is not what slows them.
 const SLOW_REQUESTS_MIN: usize = 8;
 const HOTSPOT_FLOOR: usize = 4;
+const NEW_KIND_FLOOR: usize = 8;
+/// A thread with so many lanes gives a new kind none, since every turn looks at each.
+const LANES_FOR_NEW_KINDS_MAX: usize = 64;
 /// These places are for kinds of command that have few or none in line, so that a crowd does not hold up the few who are unlike it.
 const RESERVE: usize = 4;
 
@@ -40,6 +44,7 @@ pub(in crate::runtime) struct Gate {
     /// Why `own` was last cut.
     own_bottleneck: Bottleneck,
     reserve: Lane,
+    ramp: Ramp,
     /// Only those that are limited are here.
     lanes: BTreeMap<Way, Lane>,
     pub(super) line: Line,
@@ -58,6 +63,7 @@ pub(super) enum Way {
     Any,
     Group(GroupId),
     Hotspot(Hotspot),
+    NewKind(u64),
 }
 
 /// A document that a transaction may have lost a conflict over, by a hash of how its statement named it.
@@ -74,6 +80,7 @@ impl Gate {
             own: Lane::new(THREAD_FLOOR, PLACE_LIFETIME),
             own_bottleneck: Bottleneck::Router,
             reserve: Lane::new(RESERVE, PLACE_LIFETIME).limited_to(RESERVE, now),
+            ramp: Ramp::new(PLACE_LIFETIME, now),
             lanes: BTreeMap::new(),
             line: Line::default(),
             itineraries: Itineraries::default(),
@@ -87,7 +94,10 @@ impl Gate {
 
     /// If so, it does not matter where a command is going.
     pub(super) fn is_open(&self) -> bool {
-        self.line.is_empty() && self.has_own_room() && self.limited_groups().next().is_none()
+        self.line.is_empty()
+            && self.has_own_room()
+            && self.ramp.is_open(self.own.in_use())
+            && self.limited_groups().next().is_none()
     }
 
     /// A command waits for one group at most: the most wanted of the limited ones that it may use. If it needs just one, it is filed
@@ -109,6 +119,15 @@ impl Gate {
         let new = || Lane::new(HOTSPOT_FLOOR, RERUN_LIFETIME).limited_to(HOTSPOT_FLOOR, now);
         self.lanes.entry(Way::Hotspot(hotspot)).or_insert_with(new);
         Way::Hotspot(hotspot)
+    }
+
+    /// It is for the first attempt at a transaction, and is absent once the thread knows its kind.
+    pub(super) fn way_for_new_kind(&mut self, kind: u64, now: Instant) -> Option<Way> {
+        let way = Way::NewKind(kind);
+        if self.itineraries.meet(kind) && self.lanes.len() < LANES_FOR_NEW_KINDS_MAX {
+            self.lanes.insert(way, Lane::new(NEW_KIND_FLOOR, RERUN_LIFETIME).limited_to(NEW_KIND_FLOOR, now));
+        }
+        self.is_limited(way).then_some(way)
     }
 
     /// Gives a place if that overtakes nobody, or if the command may have one of the reserve.
@@ -176,8 +195,9 @@ impl Gate {
     /// Those whom this admits start in the next turn, so that the requests of work which has begun leave first.
     pub(in crate::runtime) fn end_turn(&mut self, now: Instant) {
         self.admitted = 0;
+        self.ramp.advance(self.own.take_heard(), now);
         while self.has_own_room()
-            && let Some((way, waiter)) = self.line.pop(|way| self.lanes.get(&way).is_none_or(Lane::has_room))
+            && let Some((way, waiter)) = self.line.pop(|way| has_room(&self.lanes, &self.ramp, &self.own, way))
         {
             _ = waiter.admit.send(self.issue(way, waiter.kind, now));
         }
@@ -199,7 +219,7 @@ impl Gate {
     }
 
     fn has_room(&self, way: Way) -> bool {
-        self.lanes.get(&way).is_none_or(Lane::has_room)
+        has_room(&self.lanes, &self.ramp, &self.own, way)
     }
 
     fn limited_groups(&self) -> impl Iterator<Item = GroupId> {
@@ -209,10 +229,12 @@ impl Gate {
     fn issue(&mut self, way: Way, kind: u64, now: Instant) -> Place {
         let mut place = Place::default();
         place.kind = kind;
+        let spare = self.ramp.take(way, self.own.in_use(), now);
         place.slots.push(self.own.take(now));
+        place.slots.extend(spare);
         self.admitted += 1;
         match (way, self.lanes.get_mut(&way).map(|lane| lane.take(now))) {
-            (Way::Hotspot(_), slot) => place.rerun = slot,
+            (Way::Hotspot(_) | Way::NewKind(_), slot) => place.lasting = slot,
             (_, slot) => place.slots.extend(slot),
         }
         place
@@ -226,13 +248,17 @@ impl Gate {
         let of_network = self.network_load(turn, links.group_count());
         self.review_own_lane(of_turns, of_network, turn, now);
         self.review_groups(of_network, turn, now, links);
-        for (&way, lane) in self.lanes.iter_mut().filter(|(way, _)| matches!(way, Way::Hotspot(_))) {
-            lane.follow_reruns(self.line.has_waiter_for(way), now);
+        for (&way, lane) in &mut self.lanes {
+            match way {
+                Way::Hotspot(_) => lane.follow_reruns(self.line.has_waiter_for(way), now),
+                Way::NewKind(_) => lane.follow_trial(now),
+                Way::Any | Way::Group(_) => {}
+            }
         }
         self.lanes.retain(|way, lane| match way {
             Way::Group(group) if !self.paths.contains_key(group) => false,
-            // Reruns that need the group which is electing would hold up those that do not.
-            Way::Hotspot(_) if links.any_troubled() => false,
+            // Transactions that need the group which is electing would hold up those that do not.
+            Way::Hotspot(_) | Way::NewKind(_) if links.any_troubled() => false,
             _ => lane.limit().is_some(),
         });
     }
@@ -293,4 +319,9 @@ impl Gate {
             board.post(self.thread, self.line.ways().map(describe).collect());
         }
     }
+}
+
+/// Whether a command may go that way, if the thread's lane has room.
+fn has_room(lanes: &BTreeMap<Way, Lane>, ramp: &Ramp, own: &Lane, way: Way) -> bool {
+    lanes.get(&way).is_none_or(Lane::has_room) && (ramp.is_open(own.in_use()) || ramp.has_spare(way))
 }

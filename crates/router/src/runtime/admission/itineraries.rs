@@ -15,10 +15,20 @@ const KINDS_MAX: usize = 1024;
 pub(super) struct Itineraries(FxHashMap<u64, VecDeque<Groups>>);
 
 impl Itineraries {
-    pub(super) fn note(&mut self, kind: u64, groups: Groups) {
-        if self.0.len() >= KINDS_MAX && !self.0.contains_key(&kind) {
-            self.0.clear();
+    /// Returns whether the kind is new, which it then no longer is.
+    pub(super) fn meet(&mut self, kind: u64) -> bool {
+        let is_new = !self.0.contains_key(&kind);
+        if is_new {
+            if self.0.len() >= KINDS_MAX {
+                self.0.clear();
+            }
+            self.0.insert(kind, VecDeque::new());
         }
+        is_new
+    }
+
+    pub(super) fn note(&mut self, kind: u64, groups: Groups) {
+        self.meet(kind);
         let latest = self.0.entry(kind).or_default();
         latest.truncate(REMEMBERED - 1);
         latest.push_front(groups);

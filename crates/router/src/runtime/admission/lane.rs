@@ -20,6 +20,10 @@ const FLOOR_TRIAL: Duration = Duration::from_millis(200);
 const SLACK: f64 = 0.5;
 const DOUBLINGS_MAX: u32 = 10;
 const RERUNS_MAX: f64 = 1024.0;
+/// A new kind's limit doubles this often, and is lifted after so many doublings, or once so many of its transactions have ended.
+const TRIAL_STEP: Duration = Duration::from_millis(200);
+const TRIAL_STEPS: u32 = 5;
+const TRIAL_ENDS: usize = 4;
 
 pub(super) struct Lane {
     floor: f64,
@@ -86,6 +90,10 @@ impl Lane {
         self.tally.in_use()
     }
 
+    pub(super) fn take_heard(&self) -> usize {
+        self.tally.take_heard()
+    }
+
     pub(super) fn has_room(&self) -> bool {
         self.limit().is_none_or(|places| self.in_use() < places)
     }
@@ -150,6 +158,16 @@ impl Lane {
             limit.needed_at = now;
         }
         self.limit.take_if(|limit| now - limit.needed_at >= LIFT_AFTER);
+    }
+
+    /// This is for a new kind's lane. The lock predictor learns from transactions that end, and until then each reads without a lock
+    /// what it will write. If thousands did so to one document, all but one would have to be run again.
+    pub(super) fn follow_trial(&mut self, now: Instant) {
+        let Some(limit) = &mut self.limit else { return };
+        if now - limit.changed.0 >= TRIAL_STEP {
+            (limit.places, limit.changed, limit.doublings) = (2.0 * limit.places, (now, 0), limit.doublings + 1);
+        }
+        self.limit.take_if(|limit| limit.doublings >= TRIAL_STEPS || self.tally.ended() >= TRIAL_ENDS);
     }
 }
 

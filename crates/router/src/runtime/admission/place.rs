@@ -2,7 +2,7 @@
 //!
 //! Invariant: each slot is counted until it is first given back, and never after.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -13,14 +13,15 @@ use waybill_protocol::GroupId;
 /// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
 #[derive(Default)]
 pub struct Place {
-    /// They are in the thread's lane, and perhaps in a group's.
+    /// The first is in the thread's lane or its reserve. Others may be in a group's lane, and among the ramp's spares.
     pub(super) slots: SmallVec<[Arc<Slot>; 2]>,
-    /// A rerun has this one in its document's lane.
-    pub(super) rerun: Option<Arc<Slot>>,
+    /// This one is in a document's lane or a new kind's, and counts even while its holder waits for a lock.
+    pub(super) lasting: Option<Arc<Slot>>,
     /// It is that of the command which took the place.
     pub(super) kind: u64,
     /// Its holder asked this one first.
     pub(super) first_group: OnceCell<GroupId>,
+    has_heard: Cell<bool>,
 }
 
 /// One lane's part of a place.
@@ -35,6 +36,7 @@ pub(super) struct Tally {
     in_use: AtomicUsize,
     committed: AtomicUsize,
     aborted: AtomicUsize,
+    heard: AtomicUsize,
 }
 
 impl Place {
@@ -42,13 +44,21 @@ impl Place {
         self.first_group.get_or_init(|| group);
     }
 
-    /// Its holder is waiting for a lock or an election, and so loads nothing. A rerun still counts against its document.
+    /// Its holder has been answered by a group, or has learnt why not.
+    pub(crate) fn note_word(&self) {
+        if !self.has_heard.replace(true) {
+            self.slots.first().inspect(|slot| _ = slot.tally.heard.fetch_add(1, Relaxed));
+        }
+    }
+
+    /// Its holder is waiting for a lock or an election, and so loads nothing.
     pub(crate) fn stand_aside(&self) {
+        self.note_word();
         self.slots.iter().for_each(|slot| slot.give_back());
     }
 
     pub(crate) fn end_in_commit(mut self) {
-        if let Some(slot) = self.rerun.take() {
+        if let Some(slot) = self.lasting.take() {
             slot.tally.committed.fetch_add(1, Relaxed);
             slot.give_back();
         }
@@ -57,8 +67,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.rerun.iter().for_each(|slot| _ = slot.tally.aborted.fetch_add(1, Relaxed));
-        self.slots.iter().chain(&self.rerun).for_each(|slot| slot.give_back());
+        self.lasting.iter().for_each(|slot| _ = slot.tally.aborted.fetch_add(1, Relaxed));
+        self.slots.iter().chain(&self.lasting).for_each(|slot| slot.give_back());
     }
 }
 
@@ -83,6 +93,15 @@ impl Slot {
 impl Tally {
     pub(super) fn in_use(&self) -> usize {
         self.in_use.load(Relaxed)
+    }
+
+    /// Returns how many holders have had their first word from a group since the last call.
+    pub(super) fn take_heard(&self) -> usize {
+        self.heard.swap(0, Relaxed)
+    }
+
+    pub(super) fn ended(&self) -> usize {
+        self.committed.load(Relaxed) + self.aborted.load(Relaxed)
     }
 
     /// Returns how many reruns have committed, and how many have aborted, since the last call.
