@@ -1,7 +1,10 @@
 //! Sends a read or a write by a route, and brings the group or the route up to date if they disagree.
+//!
+//! A request and its answer are boxed here. An `async fn` keeps each argument twice, and every command in flight holds these futures.
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
@@ -14,13 +17,28 @@ use super::admit::hotspot_of;
 use super::loss_guard::Dispatch;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::routing::{Repair, WayOut};
-use crate::runtime::{Answer, Call, Question, rarely, reply_to};
+use crate::runtime::{Answer, Call, Question, in_box, rarely, reply_to};
 
 impl Operation {
-    pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
-        let mut page = match read.time.is_fresh().then(|| self.worker.ask_backup_beside_read(group)).flatten() {
-            Some(question) => Box::pin(self.read_and_confirm(route, group, read, question)).await?,
-            None => self.ask(route, group, read).await?.1,
+    pub(crate) fn ask_read(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        read: Read,
+    ) -> impl Future<Output = Result<Page, Fault>> {
+        self.send_read(route, group, read.time.is_fresh(), Box::new(read.into()))
+    }
+
+    async fn send_read(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        is_fresh: bool,
+        read: Box<Request>,
+    ) -> Result<Page, Fault> {
+        let mut page = match is_fresh.then(|| self.worker.ask_backup_beside_read(group)).flatten() {
+            Some(question) => in_box(|| self.read_and_confirm(route, group, read, question)).await?,
+            None => parts_of::<Read>(*self.answer_to(route, group, read).await?)?.1,
         };
         if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
             rarely(|| self.worker.check_listed_at(group, page.time)).await?;
@@ -38,9 +56,10 @@ impl Operation {
         &self,
         route: &Arc<Route>,
         group: GroupId,
-        read: Read,
+        request: Box<Request>,
         mut question: Question<'_>,
     ) -> Result<Page, Fault> {
+        let Request::Read(read) = *request else { unreachable!("only a read is confirmed") };
         let (_, page) = self.ask(route, group, Read { reader_confirms: true, ..read.clone() }).await?;
         if !Rule::ConfirmPages.holds() || question.confirms(page.configuration).await {
             return Ok(page);
@@ -64,13 +83,23 @@ impl Operation {
     }
 
     /// The request comes back too, in case some of its statements must be sent again.
-    pub(crate) async fn ask_write(
+    pub(crate) fn ask_write(
         &self,
         route: &Arc<Route>,
         group: GroupId,
         write: Write,
+    ) -> impl Future<Output = Result<(Write, Written), Fault>> {
+        self.send_write(route, group, Box::new(write.into()))
+    }
+
+    async fn send_write(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        write: Box<Request>,
     ) -> Result<(Write, Written), Fault> {
-        let (Request::Write(mut write), written) = self.ask(route, group, write).await? else {
+        let (Request::Write(mut write), written) = parts_of::<Write>(*self.answer_to(route, group, write).await?)?
+        else {
             unreachable!("a request comes back as the kind that it was sent as")
         };
         self.note_write_claimed(&mut write.scope);
@@ -120,21 +149,23 @@ impl Operation {
         group: GroupId,
         request: Q,
     ) -> Result<(Request, Q::Reply), Fault> {
-        let (request, reply) = match self.call_by(route, group, request.into()).await? {
-            Answer { request, result: Ok(reply), .. } => (request, reply),
-            answer => rarely(|| self.ask_again(route.clone(), group, answer)).await?,
-        };
-        Ok((request, reply_to::<Q>(reply)?))
+        Ok(parts_of::<Q>(*self.answer_to(route, group, Box::new(request.into())).await?)?)
+    }
+
+    /// The answer has a reply, and no failure.
+    async fn answer_to(&self, route: &Arc<Route>, group: GroupId, request: Box<Request>) -> Result<Box<Answer>, Fault> {
+        let answer = self.call_by(route, group, request).await?;
+        if answer.result.is_ok() { Ok(answer) } else { rarely(|| self.ask_again(route.clone(), group, answer)).await }
     }
 
     async fn ask_again(
         &self,
         mut route: Arc<Route>,
         group: GroupId,
-        mut answer: Answer,
-    ) -> Result<(Request, Reply), Fault> {
-        loop {
-            let Answer { mut request, mut result, .. } = answer;
+        mut answer: Box<Answer>,
+    ) -> Result<Box<Answer>, Fault> {
+        while answer.result.is_err() {
+            let Answer { mut request, mut result, .. } = *answer;
             if self.has_left(group, &request, &result) && route.entry().involves(group) {
                 let (worker, stale) = (&self.worker, route.entry());
                 let is_out_already =
@@ -148,8 +179,7 @@ impl Operation {
                 result = Err(Failure::StaleRouting);
             }
             match result {
-                Ok(reply) => return Ok((request, reply)),
-
+                Ok(_) => unreachable!("the request has failed"),
                 Err(Failure::UnknownCollection) => {
                     self.call(group, route.entry().install()).await?;
                 }
@@ -185,8 +215,9 @@ impl Operation {
                     if self.outlasts_overload && cause.code == Code::IngressRequestRateLimitExceeded => {}
                 Err(failure) => return Err(failure.into_error().unwrap_or_else(unexpected_reply).into()),
             }
-            answer = self.call_by(&route, group, request).await?;
+            answer = self.call_by(&route, group, Box::new(request)).await?;
         }
+        Ok(answer)
     }
 
     /// A group that was vouched for may have forgotten a collection's whole life, and would take its definition for a new one.
@@ -208,7 +239,12 @@ impl Operation {
     }
 
     /// Sends the request again if the group is replaced meanwhile.
-    async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
+    async fn call_by(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        mut request: Box<Request>,
+    ) -> Result<Box<Answer>, Cause> {
         let suspect = self.transaction().and_then(|transaction| Some((transaction, hotspot_of(group, &request)?)));
         suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, false));
         self.place().inspect(|place| place.note_group(group));
@@ -218,16 +254,17 @@ impl Operation {
         loop {
             let Some(sent_under) = guard.before_send(dispatch).await? else {
                 let (resends, effort) = Default::default();
-                return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
+                let result = Err(Failure::StaleRouting);
+                return Ok(Box::new(Answer { request: *request, result, was_sent: false, resends, effort }));
             };
             self.cost.iter().for_each(|cost| cost.note_request(group));
-            let mut call = self.call(group, request);
-            let mut answer = match call.unless_held_up().await {
+            let mut call = self.call(group, *request);
+            let mut answer = match call.unless_held_up().map(|answer| answer.map(Box::new)).await {
                 Some(answer) => answer,
                 None => {
                     suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, true));
                     self.place().inspect(|place| place.stand_aside());
-                    rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await
+                    Box::new(rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await)
                 }
             };
             self.place().inspect(|place| place.note_word());
@@ -236,7 +273,7 @@ impl Operation {
                 guard.after_reply(dispatch, sent_under, &mut answer).await?;
                 return Ok(answer);
             }
-            request = answer.request;
+            *request = answer.request;
         }
     }
 
@@ -265,4 +302,8 @@ impl Operation {
         let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
         self.worker.call(group, request, watch)
     }
+}
+
+fn parts_of<Q: Ask>(Answer { request, result, .. }: Answer) -> Result<(Request, Q::Reply), Cause> {
+    Ok((request, reply_to::<Q>(result.map_err(|_| unexpected_reply())?)?))
 }

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{Either, try_join};
 use waybill_catalog::Route;
 use waybill_protocol::request::{self, Acknowledged};
 use waybill_protocol::{GroupId, Query, ReadTime, Rule, Timestamp, Write, Written};
@@ -23,7 +23,7 @@ use super::{Operation, Scope};
 use crate::commit::Hearing;
 use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
-use crate::runtime::try_join_all;
+use crate::runtime::{in_box, try_join_all};
 use crate::transaction::Limit;
 
 /// One group's result, which no lock shows to be current.
@@ -67,18 +67,18 @@ impl Operation {
     }
 
     /// As `ask_write`, but a deposed primary's answer is a conflict.
-    pub(crate) async fn ask_leading_primary(
+    pub(crate) fn ask_leading_primary(
         &self,
         route: &Arc<Route>,
         group: GroupId,
         write: Write,
-    ) -> Result<(Write, Written), Fault> {
+    ) -> impl Future<Output = Result<(Write, Written), Fault>> {
         // All of a transaction's writes to a group are answered in one term.
         let is_first = self.transaction().is_some_and(|it| it.hearing.is_some() && it.writes_at(group).is_none());
         if !is_first || !Rule::ConfirmLocks.holds() {
-            return self.ask_write(route, group, write).await;
+            return Either::Left(self.ask_write(route, group, write));
         }
-        Box::pin(self.ask_and_confirm(route, group, write)).await
+        Either::Right(in_box(|| self.ask_and_confirm(route, group, write)))
     }
 
     async fn ask_and_confirm(

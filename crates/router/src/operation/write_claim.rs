@@ -8,7 +8,7 @@ use waybill_protocol::{GroupId, TransactionId, WriteScope};
 
 use super::Operation;
 use crate::error::Cause;
-use crate::runtime::rarely;
+use crate::runtime::{in_box, rarely};
 
 #[derive(Default)]
 pub(super) struct WriteClaim {
@@ -25,7 +25,7 @@ impl Operation {
         self.write_claim.owed_to.set(home);
         match home {
             Some(_) => self.worker.before_claiming_write(id).await,
-            None => Box::pin(self.worker.claim_for_write(id)).await,
+            None => in_box(|| self.worker.claim_for_write(id)).await,
         }
     }
 

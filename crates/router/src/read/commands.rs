@@ -117,7 +117,7 @@ impl Operation {
             let needed = limit.map(|limit| limit.saturating_add(skip));
             let plan =
                 ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, yields.clone()) };
-            let scan = match self.scan(namespace, plan, Inherits::All).await {
+            let scan = match self.scan(namespace, &plan, Inherits::All).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.count_in_view(namespace, &query, skip, limit)).await;
                 }
@@ -139,7 +139,7 @@ impl Operation {
                 values.collation = collation;
                 bounded(|| values.gather(trusted(document).into(), &path))
             };
-            match self.scan(namespace, plan, Inherits::All).await {
+            match self.scan(namespace, &plan, Inherits::All).await {
                 Ok(Some(mut scan)) => {
                     let mut pacer = self.worker.pacer();
                     let collation = Collation::of_filter(trusted(&scan.query().filter)).unwrap_or_default();
@@ -195,12 +195,10 @@ impl Operation {
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
         let unbound = query.filter.clone();
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
-        let beyond = match skip {
-            ..SKIP_IN_GROUP_MIN => None,
-            _ => rarely(|| self.scan_beyond(namespace, &plan, skip, inherits)).await?,
+        let (scan, unskipped) = match skip {
+            ..SKIP_IN_GROUP_MIN => (self.scan(namespace, &plan, inherits).await?, skip),
+            _ => rarely(|| self.scan_skipping(namespace, &plan, skip, inherits)).await?,
         };
-        let (scan, unskipped) =
-            if beyond.is_some() { (beyond, 0) } else { (self.scan(namespace, plan, inherits).await?, skip) };
         let scan = scan.filter(|_| limit != Some(0));
         if let Some(query) = scan.as_ref().filter(|_| !is_partial).and_then(Scan::query_for_twins) {
             drop(scan);
@@ -214,6 +212,20 @@ impl Operation {
             (kept.0, kept.1) = scan.query().parsed_projection(bound.as_ref().unwrap_or(asked))?;
         }
         Ok(Found { scan, skip: unskipped, limit, projection, pages: None })
+    }
+
+    /// Also gives how many documents the caller has still to skip.
+    async fn scan_skipping(
+        &mut self,
+        namespace: &str,
+        plan: &ScanPlan,
+        skip: u64,
+        inherits: Inherits,
+    ) -> Result<(Option<Scan>, u64), Cause> {
+        match self.scan_beyond(namespace, plan, skip, inherits).await? {
+            Some(scan) => Ok((Some(scan), 0)),
+            None => Ok((self.scan(namespace, plan, inherits).await?, skip)),
+        }
     }
 
     /// Has a query's one group pass over its first matches, which it can often do in an index alone. `None` if it cannot.
@@ -231,13 +243,13 @@ impl Operation {
             return Ok(None);
         }
         let counting = ScanPlan { yields: Yield::Total, first_page: skip as u32, ..plan.clone() };
-        let Some(scan) = self.scan(namespace, counting, inherits).await? else { return Ok(None) };
+        let Some(scan) = self.scan(namespace, &counting, inherits).await? else { return Ok(None) };
         let yields = bound_yields(plan.yields.clone(), &scan.route);
         scan.go_on_as(self, yields, plan.first_page - skip as u32).await
     }
 
     /// `None` if there is no such collection.
-    async fn scan(&mut self, namespace: &str, plan: ScanPlan, inherits: Inherits) -> Result<Option<Scan>, Cause> {
+    async fn scan(&mut self, namespace: &str, plan: &ScanPlan, inherits: Inherits) -> Result<Option<Scan>, Cause> {
         self.read_time = loop {
             if let Some(route) = self.route(namespace, false).await? {
                 let default = route.binding().collation();
@@ -248,7 +260,7 @@ impl Operation {
                 }
                 let Some(query) = self.bind(&route, plan.query, inherits == Inherits::Nothing).await? else { continue };
                 (plan.query, plan.yields) = (query, bound_yields(plan.yields, &route));
-                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await).transpose() {
+                if let Some(scan) = Fault::unless_moved(Scan::open_by(self, route, &plan).await).transpose() {
                     self.met_collation.get_or_insert(default);
                     return scan.map(Some);
                 }
@@ -264,7 +276,7 @@ impl Operation {
         self.met_collation.get_or_insert_default();
         // No group will look at the query, and a bad one is an error all the same.
         Filter::parse(trusted(&plan.query.filter))?;
-        plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
+        plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         if let Some(projection) = plan.yields.projection() {
             Projection::parse(trusted(projection))?;
         }

@@ -82,11 +82,17 @@ struct Signal {
     ready: Arc<Mutex<VecDeque<usize>>>,
 }
 
-/// Boxes the future of a path that is seldom taken. `Box::pin` would build it on its caller's stack, whose every poll
-/// would then have to probe tens of kilobytes of that.
+/// Builds a future in its box. `Box::pin` would build it on the stack and copy all its kilobytes, though only a few words are set.
+#[inline(always)]
+pub fn in_box<F: Future>(start: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::into_pin(Box::write(Box::new_uninit(), start()))
+}
+
+/// Boxes the future of a path that is seldom taken. If that were built on its caller's stack, every poll would have to probe
+/// tens of kilobytes of it.
 #[inline(never)]
 pub(crate) fn rarely<F: Future>(start: impl FnOnce() -> F) -> Pin<Box<F>> {
-    Box::pin(start())
+    in_box(start)
 }
 
 impl Executor {

@@ -31,7 +31,7 @@ mod variables;
 mod writes;
 
 use futures::future::LocalBoxFuture;
-use waybill_router::{Operation, Result};
+use waybill_router::{Operation, Result, in_box};
 
 pub(crate) use self::config::CONFIG_DATABASE;
 pub(crate) use self::handshake::application_name;
@@ -90,8 +90,8 @@ macro_rules! commands {
     };
     (@any) => { false };
     (@admin) => { true };
-    (@operation $handler:path) => { Handler::Operation(|call, operation| Box::pin($handler(call, operation))) };
-    (@direct $handler:path) => { Handler::Direct(|call| Box::pin($handler(call))) };
+    (@operation $handler:path) => { Handler::Operation(|call, operation| in_box(move || $handler(call, operation))) };
+    (@direct $handler:path) => { Handler::Direct(|call| in_box(move || $handler(call))) };
 }
 
 commands! {

@@ -9,6 +9,7 @@ use waybill_protocol::{ReadTime, Rule};
 use super::{Pages, Scan};
 use crate::error::{Fault, is_transient};
 use crate::operation::{Operation, Unlocked};
+use crate::runtime::in_box;
 
 impl Scan {
     /// In a transaction, the groups are probed meanwhile.
@@ -23,7 +24,7 @@ impl Scan {
         let (route, groups) = (self.route.clone(), self.parts().0);
         // A read can get past a stale route, where a probe only fails.
         let heard = async { Ok(operation.hear_each(&route, &groups).await) };
-        let (heard, pages) = Box::pin(try_join(heard, self.first_pages(operation, time))).await?;
+        let (heard, pages) = in_box(|| try_join(heard, self.first_pages(operation, time))).await?;
         heard?;
         Ok(pages)
     }
@@ -52,7 +53,7 @@ impl Scan {
             fetched.is_none_or(|it| !it.is_current).then_some(unlocked)
         });
         let unlocked: Vec<_> = unlocked.collect();
-        if !unlocked.is_empty() && !Box::pin(operation.are_current(&self.route, &unlocked)).await? {
+        if !unlocked.is_empty() && !in_box(|| operation.are_current(&self.route, &unlocked)).await? {
             Box::pin(operation.catch_up(&self.parts().0)).await?;
             return Err(Fault::Moved);
         }

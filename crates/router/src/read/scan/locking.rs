@@ -12,7 +12,7 @@ use super::open::first_time;
 use super::{Fetched, Pages, Scan};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Loan, Operation};
-use crate::runtime::try_join_all;
+use crate::runtime::{in_box, try_join_all};
 use crate::transaction::{Kind, Unwritten};
 use crate::write::{Ahead, LockAnswer};
 
@@ -42,7 +42,7 @@ impl Scan {
                 return Ok(pages);
             }
         }
-        Box::pin(self.lock_and_read(operation, kind)).await
+        in_box(|| self.lock_and_read(operation, kind)).await
     }
 
     /// Empty if the read wants whole documents. Absent if the documents that come with locks would not answer it.

@@ -12,10 +12,20 @@ use crate::operation::Operation;
 use crate::read::narrow::{Candidates, Narrowing};
 use crate::read::results::shared;
 use crate::read::trim;
+use crate::runtime::in_box;
 use crate::transaction::Limit;
 
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
+        Self::open_by(operation, route, &plan).await
+    }
+
+    /// It is for the path of every `find`, where each future that took the plan would keep two copies.
+    pub(in crate::read) async fn open_by(
+        operation: &mut Operation,
+        route: Arc<Route>,
+        plan: &ScanPlan,
+    ) -> Result<Self, Fault> {
         let time = operation.snapshot().unwrap_or(Timestamp::MAX);
         let mut targets = operation.worker.paced(|| route.targets_at(trusted(&plan.query.filter), time)).await?;
         if targets.is_empty() {
@@ -31,7 +41,7 @@ impl Scan {
         }
         // A spanning index costs no more than a location hint, and is never wrong.
         let is_sure = || Narrowing::by_unique_keys(&route, &plan.query, first_time(operation), &targets).is_some();
-        let key = || operation.lookup_key(&route, &plan, targets.len()).filter(|_| !is_sure());
+        let key = || operation.lookup_key(&route, plan, targets.len()).filter(|_| !is_sure());
         let scan = match operation.worker.paced(key).await {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await?,
             None => Self::open_among(operation, route, plan, &targets).await?,
@@ -48,7 +58,7 @@ impl Scan {
         owner: GroupId,
     ) -> Result<Self, Fault> {
         operation.renew_epoch();
-        let scan = Self::open_in(operation, route, plan, &[owner]).await?;
+        let scan = Self::open_in(operation, route, &plan, &[owner]).await?;
         scan.check_epoch(operation).map_err(|_| Fault::Moved)?;
         Ok(scan)
     }
@@ -57,12 +67,12 @@ impl Scan {
     async fn look_up(
         operation: &mut Operation,
         route: Arc<Route>,
-        plan: ScanPlan,
+        plan: &ScanPlan,
         targets: &[GroupId],
         key: LocationHintKey,
     ) -> Result<Self, Fault> {
         if let Some(group) = operation.worker.whereabouts(&route, key).await.filter(|group| targets.contains(group)) {
-            let scan = Self::open_in(operation, route.clone(), plan.clone(), &[group]).await?;
+            let scan = Self::open_in(operation, route.clone(), plan, &[group]).await?;
             if scan.streams[0].matched > 0 {
                 return Ok(scan);
             }
@@ -78,7 +88,7 @@ impl Scan {
     async fn open_among(
         operation: &mut Operation,
         route: Arc<Route>,
-        plan: ScanPlan,
+        plan: &ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
         let narrow = || Narrowing::plan(&route, &plan.query, plan.limit, first_time(operation), targets);
@@ -91,7 +101,7 @@ impl Scan {
                 let Some(candidates) = Box::pin(narrowing.look_up(operation, &route, time, entries)).await? else {
                     break;
                 };
-                let narrowed = Self::open_narrowed(operation, &route, &plan, &narrowing, candidates, time);
+                let narrowed = Self::open_narrowed(operation, &route, plan, &narrowing, candidates, time);
                 if let Some((scan, pages)) = Box::pin(narrowed).await? {
                     operation.worker.process().narrowed.increment();
                     // A match may yet appear in any group.
@@ -174,10 +184,10 @@ impl Scan {
     async fn open_in(
         operation: &mut Operation,
         route: Arc<Route>,
-        plan: ScanPlan,
+        plan: &ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
-        let mut scan = Self::new(operation, route, plan, targets)?;
+        let mut scan = Self::new(operation, route, plan.clone(), targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
             scan.share_out(time, operation.worker.config().trim_margin);
@@ -189,7 +199,7 @@ impl Scan {
                     Box::pin(operation.try_to_catch_up(&scan.route, targets)).await?;
                     (first_time(operation) == time).then_some(()).ok_or(Fault::Moved)?;
                 }
-                let pages = Box::pin(scan.first_pages_in_transaction(operation)).await;
+                let pages = in_box(|| scan.first_pages_in_transaction(operation)).await;
                 scan.keep_if_current(operation, pages).await?
             }
             None => scan.first_pages(operation, time).await?,

@@ -9,12 +9,15 @@ use super::flight::Flight;
 
 const FIRST: RequestId = RequestId(0);
 const LAST: RequestId = RequestId(u64::MAX);
+/// A group's list is not worth tidying while it is this short.
+const UNTIDY_IDS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Flights {
     /// Boxed, or the table would stay megabytes wide after a backlog, and each request would land on cold memory.
     by_id: FxHashMap<RequestId, Box<Flight>>,
-    by_group: BTreeSet<(GroupId, RequestId)>,
+    /// Each list also has requests that have since ended or gone elsewhere, until those outnumber all that are in flight.
+    by_group: FxHashMap<GroupId, Vec<RequestId>>,
     reads: usize,
     /// Those of transactions that hold locks elsewhere.
     writes: BTreeSet<(Attempt, RequestId)>,
@@ -25,7 +28,11 @@ pub(super) struct Flights {
 
 impl Flights {
     pub(super) fn insert(&mut self, id: RequestId, flight: Box<Flight>) {
-        self.by_group.insert((flight.group, id));
+        let listed = self.by_group.entry(flight.group).or_default();
+        if listed.len() >= 2 * self.by_id.len() + UNTIDY_IDS {
+            listed.retain(|id| self.by_id.contains_key(id));
+        }
+        listed.push(id);
         self.reads += usize::from(flight.is_read());
         self.writes.extend(flight.writer().map(|attempt| (attempt, id)));
         let earlier = self.by_id.insert(id, flight);
@@ -34,7 +41,6 @@ impl Flights {
 
     pub(super) fn remove(&mut self, id: RequestId) -> Option<Box<Flight>> {
         let flight = self.by_id.remove(&id)?;
-        self.by_group.remove(&(flight.group, id));
         self.reads -= usize::from(flight.is_read());
         self.suspects.remove(&(flight.group, id));
         self.acquitted.remove(&id);
@@ -79,8 +85,12 @@ impl Flights {
 
     /// In the order in which they were first sent.
     pub(super) fn unanswered_by(&self, group: GroupId) -> Vec<RequestId> {
-        let sent = self.by_group.range((group, FIRST)..=(group, LAST)).map(|&(_, id)| id);
-        sent.filter(|id| self.by_id[id].is_unanswered()).collect()
+        let is_awaited = |id: &RequestId| self.get(*id).is_some_and(|it| it.group == group && it.is_unanswered());
+        let mut ids = Vec::from_iter(self.by_group.get(&group).into_iter().flatten().copied().filter(is_awaited));
+        // One that was readdressed was listed late.
+        ids.sort();
+        ids.dedup();
+        ids
     }
 
     pub(super) fn first_write_of(&self, attempt: Attempt) -> Option<RequestId> {
@@ -89,7 +99,7 @@ impl Flights {
 
     /// A group can name only a request that was sent to it.
     pub(super) fn suspect(&mut self, group: GroupId, id: RequestId, term: Term) {
-        if self.by_group.contains(&(group, id)) {
+        if self.get(id).is_some_and(|flight| flight.group == group) {
             self.suspects.entry((group, id)).or_insert(term);
         }
     }
