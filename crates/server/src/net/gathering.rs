@@ -100,7 +100,8 @@ impl Gathering {
 
     pub(super) fn note_message(&mut self, gatherer: &mut Gatherer, kind: Kind) {
         self.messages = self.messages.saturating_add(1);
-        self.is_hurried |= kind != Kind::Patient;
+        let is_dense = self.hold > Duration::ZERO && crate::switch!("X_ALL", 0.0) > 0.0 && kind == Kind::Sent;
+        self.is_hurried |= kind != Kind::Patient && !is_dense;
         [&mut self.traffic, &mut gatherer.traffic]
             .into_iter()
             .for_each(|rate| rate.count = rate.count.saturating_add(1));
@@ -132,8 +133,12 @@ impl Gathering {
                 gatherer.traffic.renew(now);
                 let round_trip = self.round_trips.into_iter().min().expect("some are kept");
                 let hold = round_trip.mul_f64(policy.share_of_round_trip).min(HOLD_MAX);
+                let enough = Duration::from_secs_f64(crate::switch!("X_ENOUGH", 1000.0) / self.traffic.per_s.max(1.0));
+                let hold =
+                    hold.min(enough.max(TICK)).max(Duration::from_secs_f64(crate::switch!("X_MIN_US", 0.0) / 1e6));
                 let is_busy = gatherer.traffic.per_s >= policy.from_per_s;
-                let pays = is_busy && self.traffic.per_s * hold.as_secs_f64() >= COMPANY_MIN;
+                let pays =
+                    is_busy && self.traffic.per_s * hold.as_secs_f64() >= crate::switch!("X_COMPANY", COMPANY_MIN);
                 self.hold = if pays { hold } else { Duration::ZERO };
                 Timing::Probe { stamp: now - gatherer.origin, hold: self.hold }
             }

@@ -70,6 +70,8 @@ pub(super) struct Balance {
     worked: Duration,
     /// The part of that in which clients were queueing.
     worked_behind: Duration,
+    /// The part of it in turns that were large enough to be worth sharing.
+    worked_in_batches: Duration,
     requests: u32,
     surplus: Option<Surplus>,
 }
@@ -151,7 +153,7 @@ impl Threads {
 
 impl Balance {
     pub(super) fn new(loads: Loads, own: usize, now: Instant) -> Self {
-        let (worked, worked_behind) = Default::default();
+        let (worked, worked_behind, worked_in_batches) = Default::default();
         Self {
             loads,
             own,
@@ -160,6 +162,7 @@ impl Balance {
             rested_at: now,
             worked,
             worked_behind,
+            worked_in_batches,
             requests: 0,
             surplus: None,
         }
@@ -167,8 +170,11 @@ impl Balance {
 
     pub(super) fn note_turn(&mut self, began: Instant, now: Instant, connectivity: impl FnOnce() -> Connectivity) {
         self.worked += now - began;
-        if now - began >= LONG_TURN {
+        if now - began >= LONG_TURN.mul_f64(crate::switch!("X_LONG", 1.0)) {
             self.worked_behind += now - began;
+        }
+        if now - began >= Duration::from_secs_f64(crate::switch!("X_BATCH_US", 0.0) / 1e6) {
+            self.worked_in_batches += now - began;
         }
         let span = now - self.window_began;
         if span < WINDOW {
@@ -180,9 +186,10 @@ impl Balance {
         (load.latest, load.primaries) = (self.worked.div_duration_f64(span), primaries);
         load.mean = load.latest + (load.mean - load.latest) / span.div_duration_f64(MEAN_HALF_LIFE).exp2();
         let surplus = |(to, part)| Surplus { to, requests: part * f64::from(self.requests.max(1)) };
-        if load.latest <= BUSY {
+        if load.latest <= BUSY || 2 * std::mem::take(&mut self.worked_in_batches) < self.worked {
             self.rested_at = now;
         }
+        self.worked_in_batches = Duration::ZERO;
         let has_queue = 2 * std::mem::take(&mut self.worked_behind) > self.worked;
         let is_full = load.latest > BUSY && (has_queue || now - self.rested_at >= BUSY_TIME_MAX);
         self.surplus = if is_full { threads.spread(self.own, threads_max, now) } else { threads.gather(self.own, now) }
