@@ -271,6 +271,58 @@ fn after_ten_seconds_in_line_each_kind_of_command_is_told_what_it_may_do() {
 }
 
 #[test]
+fn a_rush_is_let_in_no_faster_than_its_group_answers_and_holds_up_no_other_group() {
+    let mut cluster = Cluster::with_stock();
+    cluster.elect_with_turns_of(G1, 1_000_000);
+    cluster.pass(300);
+    cluster.run(0, async |client| read(&client, CROWD, 1).await).unwrap();
+    cluster.lags.insert(G1, Duration::from_millis(150));
+    cluster.requests.clear();
+    let rush = Vec::from_iter((0..CLIENTS).map(|_| cluster.start(0, async |client| read(&client, CROWD, 1).await)));
+    let other = cluster.start(0, async |client| read(&client, CROWD, 2).await);
+    cluster.pass(100);
+    let sent = cluster.requests.iter().filter(|it| matches!(it, (G1, Request::Read(_)))).count();
+    assert!(sent < 30 && other.is_done(), "{sent} were sent before any was answered");
+    cluster.pass(1900);
+    assert!(rush.iter().all(Pending::is_done));
+}
+
+#[test]
+fn a_new_kind_of_transaction_begins_with_a_few_and_is_soon_free_though_none_ends() {
+    let mut cluster = Cluster::with_stock();
+    cluster.pass(300);
+    let open = |session: u32| {
+        let new = insert(rawdoc! { "site": 1, "_id": session as i32 });
+        cluster.start(0, async move |client| write(&client.in_transaction(id(session)), 1, new).await)
+    };
+    let opened = Vec::from_iter((100..600).map(open));
+    let count = || opened.iter().filter(|it| it.is_done()).count();
+    cluster.pass(100);
+    assert!((1..20).contains(&count()), "{} began before any had ended", count());
+    cluster.pass(1200);
+    assert_eq!(count(), opened.len());
+}
+
+#[test]
+fn a_path_with_jitter_and_no_queue_holds_nobody_back() {
+    let mut cluster = Cluster::with_stock();
+    cluster.elect_with_turns_of(G1, 1_000_000);
+    cluster.pass(300);
+    (0..20).for_each(|_| cluster.run(0, async |client| read(&client, CROWD, 1).await).unwrap());
+    let (mut reads, mut held) = (Vec::new(), 0);
+    for step in 0..3000 {
+        cluster.lags.insert(G1, Duration::from_millis(10 + step * 23 % 41));
+        reads.push(cluster.start(0, async |client| read(&client, CROWD, 1).await));
+        cluster.pass(1);
+        if step == 2000 {
+            held = cluster.worker(0).router().gate_status().held;
+        }
+    }
+    assert_eq!(cluster.worker(0).router().gate_status().held, held);
+    reads.into_iter().for_each(|read| cluster.finish(read).unwrap());
+}
+
+#[test]
 fn a_path_that_becomes_longer_is_soon_no_longer_taken_for_a_queue() {
     let mut cluster = Cluster::with_stock();
     cluster.elect_with_turns_of(G1, 1_000_000);

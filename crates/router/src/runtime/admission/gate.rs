@@ -241,7 +241,7 @@ impl Gate {
     }
 
     fn review(&mut self, now: Instant, links: &Links) {
-        let (of_turns, turn) = self.turns.judge(now - std::mem::replace(&mut self.reviewed_at, now));
+        let (of_turns, turn) = self.turns.judge(now - std::mem::replace(&mut self.reviewed_at, now), now);
         // Without a primary, requests wait as any others do, where they can find that their routes are stale.
         self.paths.retain(|&group, path| links.serving_term(group) == Some(path.term()));
         self.paths.iter_mut().for_each(|(&group, path)| path.judge(now, || links.running_statements(group) > 0));
@@ -265,7 +265,7 @@ impl Gate {
 
     /// It is the load that the paths to more than half of the groups have reached.
     fn network_load(&self, turn: Duration, groups: usize) -> Load {
-        let loads = self.paths.values().map(|path| Load { pressure: path.transit_pressure(turn), lag: path.lag() });
+        let loads = self.paths.values().map(|path| path.load(path.transit_pressure(turn)));
         let mut loads = Vec::from_iter(loads.filter(|load| load.pressure > 0.0));
         loads.sort_by(|a, b| b.pressure.total_cmp(&a.pressure));
         loads.get(groups / 2).copied().unwrap_or_default()
@@ -274,7 +274,9 @@ impl Gate {
     fn review_own_lane(&mut self, of_turns: Load, of_network: Load, turn: Duration, now: Instant) {
         let of_network = Load { pressure: of_network.pressure / NETWORK_ALLOWANCE, ..of_network };
         let is_network = of_network.pressure > of_turns.pressure;
-        let load = if is_network { of_network } else { of_turns };
+        let waiting = self.line.ways().filter(|&(way, _)| self.has_room(way));
+        let since = waiting.filter_map(|(way, _)| self.line.waited_for_since(way)).min();
+        let load = if is_network { of_network } else { of_turns }.borne_for(now - since.unwrap_or(now));
         if load.pressure > 1.0 {
             if is_network && self.own.has_cut_all_it_can(now) {
                 self.paths.values_mut().filter(|path| path.transit_pressure(turn) > 1.0).for_each(Path::accept_transit);
@@ -285,15 +287,15 @@ impl Gate {
                 self.own.impose(self.own.in_use(), now);
             }
         }
-        let is_waited_for = !self.own.has_room() && self.line.ways().any(|(way, ..)| self.has_room(way));
-        self.own.follow(load, is_waited_for, now);
+        self.own.follow(load, !self.own.has_room() && since.is_some(), now);
     }
 
     fn review_groups(&mut self, of_network: Load, turn: Duration, now: Instant, links: &Links) {
         for (&group, path) in &mut self.paths {
             let (way, of_backlog) = (Way::Group(group), path.backlog_pressure());
             let of_transit = path.transit_pressure(turn) - of_network.pressure;
-            let load = Load { pressure: of_backlog + of_transit.max(0.0), lag: path.lag() };
+            let waited = now - self.line.waited_for_since(way).filter(|_| self.lanes.contains_key(&way)).unwrap_or(now);
+            let load = path.load(of_backlog + of_transit.max(0.0)).borne_for(waited);
             if load.pressure > 1.0 && !self.lanes.contains_key(&way) {
                 let running = links.running_statements(group);
                 if of_backlog > 1.0 || running >= SLOW_REQUESTS_MIN {
@@ -312,9 +314,12 @@ impl Gate {
 
     fn post_lines(&mut self, now: Instant, board: &Board) {
         if std::mem::replace(&mut self.has_posted_lines, !self.line.is_empty()) || self.has_posted_lines {
+            // Several ways may wait for the thread's own places, which count once.
+            let mut own = Some(self.own.limit().unwrap_or(self.ramp.ceiling()));
             let describe = |(way, waiting)| {
                 let wait = now - self.line.waited_for_since(way).unwrap_or(now);
-                (self.bottleneck(way), LineStatus { waiting: waiting as u64, wait })
+                let places = self.lanes.get(&way).and_then(Lane::limit).or_else(|| own.take());
+                (self.bottleneck(way), LineStatus { waiting: waiting as u64, wait, places: places.unwrap_or(0) as u64 })
             };
             board.post(self.thread, self.line.ways().map(describe).collect());
         }

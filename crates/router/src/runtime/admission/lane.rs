@@ -18,6 +18,7 @@ const LIFT_AFTER: Duration = Duration::from_secs(1);
 const FLOOR_TRIAL: Duration = Duration::from_millis(200);
 /// Below this pressure, a limit is far too low, and each step of its growth doubles the last.
 const SLACK: f64 = 0.5;
+const LONG_WAIT: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 10;
 const RERUNS_MAX: f64 = 1024.0;
 /// A new kind's limit doubles this often, and is lifted after so many doublings, or once so many of its transactions have ended.
@@ -57,6 +58,16 @@ pub(super) struct Load {
     pub(super) pressure: f64,
     /// How long a change of the limit takes to show.
     pub(super) lag: Duration,
+    /// A sparse link's reading stands for many reviews, and must cut a limit only once.
+    pub(super) read_at: Instant,
+}
+
+impl Load {
+    /// The longer a line's head has `waited`, the more delay is borne for it. Longer queues make larger batches, so the line drains
+    /// sooner. And of the threads that share a full group, those with the longest waits then get more of it, until the waits are alike.
+    pub(super) fn borne_for(self, waited: Duration) -> Self {
+        Self { pressure: self.pressure / (1.0 + waited.div_duration_f64(LONG_WAIT)).sqrt(), ..self }
+    }
 }
 
 impl Lane {
@@ -73,8 +84,15 @@ impl Lane {
     pub(super) fn impose(&mut self, places: usize, now: Instant) {
         let places = self.floor.max(places as f64);
         let (lag, floored_at, doublings) = Default::default();
-        self.limit =
-            Some(Limit { places, changed: (now, 0), next_cut: now, lag, floored_at, doublings, needed_at: now });
+        self.limit = Some(Limit {
+            places,
+            changed: (now, 0),
+            next_cut: Instant::default(),
+            lag,
+            floored_at,
+            doublings,
+            needed_at: now,
+        });
     }
 
     /// Its cuts were in vain. It doubles from here and is not lifted, since a wrong verdict would then let the whole line in at once.
@@ -129,7 +147,7 @@ impl Lane {
         limit.lag = load.lag;
         let (changed_at, taken) = limit.changed;
         let places = if load.pressure > 1.0 {
-            if now < limit.next_cut {
+            if load.read_at < limit.next_cut {
                 return;
             }
             (limit.next_cut, limit.needed_at, limit.doublings) = (now + load.lag, now, 0);
@@ -184,7 +202,7 @@ mod tests {
         for _ in 0..600 {
             now = now + TICK;
             let total: usize = lanes.iter().filter_map(Lane::limit).sum();
-            let load = Load { pressure: (total as f64 - pipe).max(0.0) / queue, lag: 2 * TICK };
+            let load = Load { pressure: (total as f64 - pipe).max(0.0) / queue, lag: 2 * TICK, read_at: now };
             for lane in lanes.iter_mut() {
                 (0..lane.limit().unwrap() / 2 + 1).for_each(|_| lane.take(now).give_back());
                 lane.reclaim(now);
@@ -216,10 +234,19 @@ mod tests {
     }
 
     #[test]
+    fn one_reading_cuts_a_limit_once() {
+        let (mut lane, start) = (lane(100), Instant::default());
+        (0..50).for_each(|ticks| {
+            lane.follow(Load { pressure: 4.0, lag: TICK, read_at: start }, true, start + ticks * TICK)
+        });
+        assert_eq!(lane.limit(), Some(50));
+    }
+
+    #[test]
     fn behind_a_long_delay_slots_last_and_the_floor_is_tried_for_as_long() {
         let (mut lane, at) = (lane(4), |seconds| Instant(Duration::from_secs(seconds)));
         let _slots = [lane.take(at(0)), lane.take(at(0))];
-        lane.follow(Load { pressure: 100.0, lag: Duration::from_secs(2) }, true, at(0));
+        lane.follow(Load { pressure: 100.0, lag: Duration::from_secs(2), read_at: at(0) }, true, at(0));
         lane.reclaim(at(2));
         assert!(!lane.has_room() && !lane.has_cut_all_it_can(at(2)));
         lane.reclaim(at(4));

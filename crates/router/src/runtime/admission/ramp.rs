@@ -38,6 +38,10 @@ impl Ramp {
         Self { ceiling: CEILING_MIN, peaks: [0; 2], peak_since: now, lifetime, spares: BTreeMap::new() }
     }
 
+    pub(super) fn ceiling(&self) -> usize {
+        self.ceiling
+    }
+
     /// `in_use` counts all of the thread's places.
     pub(super) fn is_open(&self, in_use: usize) -> bool {
         in_use < self.ceiling

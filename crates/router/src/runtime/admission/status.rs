@@ -26,6 +26,8 @@ pub struct LineStatus {
     pub waiting: u64,
     /// For how long the next to be admitted has waited, on the thread where that is longest.
     pub wait: Duration,
+    /// It is the sum of the limits on the threads that have such a line.
+    pub places: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -89,7 +91,8 @@ impl Board {
         let mut lines = BTreeMap::<_, LineStatus>::new();
         for &(bottleneck, line) in lock(&self.threads).values().flatten() {
             let total = lines.entry(bottleneck).or_default();
-            *total = LineStatus { waiting: total.waiting + line.waiting, wait: total.wait.max(line.wait) };
+            let (waiting, places) = (total.waiting + line.waiting, total.places + line.places);
+            *total = LineStatus { waiting, wait: total.wait.max(line.wait), places };
         }
         let waited = Duration::from_micros(self.waited_micros.get());
         GateStatus { lines, held: self.held.get(), waited, refused: self.refused.get(), dropped: self.dropped.get() }
