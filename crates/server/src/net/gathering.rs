@@ -4,7 +4,7 @@
 //! next flush, and takes along all that are waiting, so holding never changes the order.
 //!
 //! The hold is a share of the round trip, so it costs little on a quick network, and saves more as a network fills. It is
-//! zero while the router is quiet, or the connection too sparse for a message to find company.
+//! zero while the router is quiet, or the connection too sparse for a message to find company. A network that has room asks for more company.
 //!
 //! The router decides for both ends. Ten times a second it adds a `Probe` to a packet that is leaving anyway, and the node adds
 //! an `Echo` to its next. Each is stamped as it leaves, and the echo says how long it waited. So no hold is part of the round
@@ -27,7 +27,10 @@ const HOLD_MAX: Duration = Duration::from_millis(4);
 /// Holds end on multiples of this, so that one wake-up serves many connections. A shorter hold is none.
 const TICK: Duration = Duration::from_micros(250);
 /// How many others a message must expect to be joined by during its hold.
-const COMPANY_MIN: f64 = 0.1;
+const COMPANY_MIN: f64 = 0.5;
+/// Less will do on a network that is filling, which is when its round trip is so many times the least that it has been.
+const COMPANY_MIN_IF_FILLING: f64 = 0.1;
+const FILLING: f64 = 1.5;
 /// So many messages, or bytes, are worth a packet already.
 const MESSAGES_MAX: u32 = 8;
 const BYTES_MAX: usize = 16 << 10;
@@ -58,6 +61,7 @@ pub(super) struct Gathering {
     due: Option<Instant>,
     traffic: Rate,
     round_trips: [Duration; ROUND_TRIPS_KEPT],
+    least_round_trip: Duration,
     /// The stamp of a probe that has yet to be echoed, and when that was read.
     unechoed: Option<(Duration, Instant)>,
 }
@@ -94,14 +98,14 @@ impl Gathering {
             due: None,
             traffic: Rate::new(now),
             round_trips: Default::default(),
+            least_round_trip: Duration::MAX,
             unechoed: None,
         }
     }
 
     pub(super) fn note_message(&mut self, gatherer: &mut Gatherer, kind: Kind) {
         self.messages = self.messages.saturating_add(1);
-        let is_dense = self.hold > Duration::ZERO && crate::switch!("X_ALL", 0.0) > 0.0 && kind == Kind::Sent;
-        self.is_hurried |= kind != Kind::Patient && !is_dense;
+        self.is_hurried |= kind != Kind::Patient;
         [&mut self.traffic, &mut gatherer.traffic]
             .into_iter()
             .for_each(|rate| rate.count = rate.count.saturating_add(1));
@@ -133,12 +137,10 @@ impl Gathering {
                 gatherer.traffic.renew(now);
                 let round_trip = self.round_trips.into_iter().min().expect("some are kept");
                 let hold = round_trip.mul_f64(policy.share_of_round_trip).min(HOLD_MAX);
-                let enough = Duration::from_secs_f64(crate::switch!("X_ENOUGH", 1000.0) / self.traffic.per_s.max(1.0));
-                let hold =
-                    hold.min(enough.max(TICK)).max(Duration::from_secs_f64(crate::switch!("X_MIN_US", 0.0) / 1e6));
                 let is_busy = gatherer.traffic.per_s >= policy.from_per_s;
-                let pays =
-                    is_busy && self.traffic.per_s * hold.as_secs_f64() >= crate::switch!("X_COMPANY", COMPANY_MIN);
+                let is_filling = round_trip.div_duration_f64(self.least_round_trip) >= FILLING;
+                let company_min = if is_filling { COMPANY_MIN_IF_FILLING } else { COMPANY_MIN };
+                let pays = is_busy && self.traffic.per_s * hold.as_secs_f64() >= company_min;
                 self.hold = if pays { hold } else { Duration::ZERO };
                 Timing::Probe { stamp: now - gatherer.origin, hold: self.hold }
             }
@@ -153,6 +155,7 @@ impl Gathering {
             Timing::Echo { stamp, waited } => {
                 self.round_trips.rotate_right(1);
                 self.round_trips[0] = (now - gatherer.origin).saturating_sub(stamp).saturating_sub(waited);
+                self.least_round_trip = self.least_round_trip.min(self.round_trips[0]);
             }
         }
         Ok(())
@@ -267,6 +270,14 @@ mod tests {
             let least = u128::min(hold_us, 2800).saturating_sub(TICK.as_micros());
             assert!((least..=hold_us).contains(&waited) && replies_waited <= hold_us, "{waited}, {replies_waited}");
         }
+    }
+
+    #[test]
+    fn a_little_company_is_waited_for_only_once_the_network_fills() {
+        let mut pair = Pair::new(0.0);
+        assert_eq!(pair.run(1000, 2000, Kind::Patient), [(500, 0); 2]);
+        assert!(pair.run(3000, 5000, Kind::Patient)[0].1 > 0);
+        assert_eq!(Pair::new(0.0).run(3000, 5000, Kind::Patient), [(200, 0); 2]);
     }
 
     #[test]
