@@ -51,6 +51,9 @@ const SUSPECTED_FOR: Duration = Duration::from_millis(200);
 /// Threads never wake each other, so each waiter looks for itself. Those that are next to go look most often.
 const REVIEWS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(200);
 const NEXT_TO_GO: usize = 32;
+/// Each look polls a whole command, so the waiters at an address with thousands look less often, by up to this factor.
+const REVIEW_SLOWING_MAX: usize = 5;
+const WAITERS_PER_SLOWING: usize = 500;
 
 /// The last gives its connection back first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,13 +147,19 @@ impl Pools {
         if place.wait == LockWait::Write && now - member.state().1 >= DEADLOCK {
             self.with_address(member, |pools, crowd| crowd.fragments.refresh(pools, now));
         }
-        let verdict = self.with_pool(member, |pool, crowd, _| match place.wait {
-            LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
-            _ if pool.queue.places.last() != Some(&place) => None,
-            LockWait::Write => pool.break_deadlock(crowd, now),
-            LockWait::Transaction { .. } => pool.probe(crowd, now),
+        let mut slowing = 1;
+        let verdict = self.with_pool(member, |pool, crowd, _| {
+            slowing = (crowd.waiters / WAITERS_PER_SLOWING).clamp(1, REVIEW_SLOWING_MAX) as u32;
+            match place.wait {
+                LockWait::Transaction { .. } if pool.is_exhausted(now) => Some(pool.ration(place)),
+                _ if pool.queue.places.last() != Some(&place) => None,
+                LockWait::Write => pool.break_deadlock(crowd, now),
+                LockWait::Transaction { .. } => pool.probe(crowd, now),
+            }
         });
-        verdict.flatten().unwrap_or(Verdict::ReviewAfter(((now - since) / 2).clamp(TAKEN_WITHIN, *REVIEWS.end())))
+        verdict
+            .flatten()
+            .unwrap_or(Verdict::ReviewAfter(((now - since) / 2).clamp(TAKEN_WITHIN, *REVIEWS.end() * slowing)))
     }
 
     /// For a connection that is being given back. So is one whose wait has timed out, which is the only probe that a pool of one gets.
