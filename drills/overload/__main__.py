@@ -21,7 +21,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--crowds", nargs="+", type=int, default=[500, 4000, 16_000], help="the numbers of clients for goodput")
     parser.add_argument("--clients", type=int, default=10_000, help="for the other stages")
     parser.add_argument("--seconds", type=int, default=6, help="measured at each load, after a warm-up")
-    parser.add_argument("--peak", type=int, help="writes a second, for the burst (default: 70%% of the most that holds the p99)")
+    parser.add_argument("--peak", type=int, help="writes a second, for the burst and the pause (default: 70%% of the most that holds the p99)")
     parser.add_argument("--data", default="/dev/shm", help="the directory for the clusters' data; name a disk's for real syncs")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every process")
     return parser.parse_args()

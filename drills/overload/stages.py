@@ -22,6 +22,9 @@ FULL_ROUTER = Shape(groups=3, routers=1, router_threads=1, narrow="router")
 WARM_UP_S = 2
 MOVE_P99_MS = 25
 BURST_S = 10
+PAUSE_S = 3
+# On the slice, five groups get 5,835 writes a second, and the busiest item 189 moves.
+BUSIEST_PER_WRITE = 189 / 5835
 IDLE_TRANSACTIONS = 3000
 
 
@@ -123,6 +126,33 @@ def burst(options: argparse.Namespace, targets: Targets) -> Figures:
     }
 
 
+def pause(options: argparse.Namespace, targets: Targets) -> Figures:
+    """Every member of every group stops for three seconds, at the peak and with round trips of 1 ms."""
+    before, groups = 2 * WARM_UP_S, 5
+
+    def strike() -> None:
+        began = time.monotonic()
+        members = [member for group in range(groups) for member in rig.cluster.members(f"g{group}")]
+        time.sleep(max(0, began + before - time.monotonic()))
+        with rig.cluster.paused(*members):
+            time.sleep(PAUSE_S)
+
+    with rigged(Shape(groups=groups, router_threads=4, round_trip_ms=1), options) as rig:
+        peak = options.peak or peak_of(rig, options.clients)
+        flags = (f"--rate={peak}", f"--busiest={peak * BUSIEST_PER_WRITE}", steps((0.5, 1), (1, before + PAUSE_S + 15)))
+        report = rig.run(options.clients, *flags, meanwhile=strike)
+    p99s_ms = [second["txn_p99_ms"] for second in report["timeline"]]
+    usual_ms, after = statistics.median(p99s_ms[1:before]), p99s_ms[before + PAUSE_S :]
+    back_s = next((second for second, p99_ms in enumerate(after) if p99_ms <= max(MOVE_P99_MS, 2 * usual_ms)), len(after))
+    return {
+        "peak": peak,
+        "p99_ms": {"usual": round(usual_ms), "each_second_after": [round(p99_ms) for p99_ms in after]},
+        "back_s": targets.at_most("seconds until moves are back on target", back_s, 5),
+        "txn_retries": report["txn_retries"],
+        "errors": targets.at_most("errors around the pause", report["failures"], 0),
+    }
+
+
 def busiest_item(options: argparse.Namespace, targets: Targets) -> Figures:
     """Other items' moves, while the busiest is offered twice what it can pass. Round trips of 3 ms keep that within the job's reach."""
     others_per_s, moves_per_write = 300, 0.15
@@ -198,6 +228,7 @@ STAGES: dict[str, Callable[[argparse.Namespace, Targets], Figures]] = {
     "read_then_write": read_then_write,
     "moves_share": moves_share,
     "burst": burst,
+    "pause": pause,
     "busiest_item": busiest_item,
     "absent": absent,
 }
