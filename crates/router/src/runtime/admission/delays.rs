@@ -24,6 +24,8 @@ const SMOOTHING: u32 = 8;
 const READINGS_MIN: u32 = 4;
 /// After this long, fewer readings will do.
 const READING_TIME_MAX: Duration = Duration::from_millis(200);
+/// One reading of a queue this long is enough, since no jitter is allowed as much.
+const SURE_BACKLOG: Duration = Duration::from_millis(50);
 /// A group that has given no reading for this long is taken to be idle.
 const MEMORY: Duration = Duration::from_millis(500);
 
@@ -103,7 +105,10 @@ impl Path {
 
     /// A primary that has a queue and costly work replies seldom, so its queue is remembered while it `has_requests` of this thread's.
     pub(super) fn judge(&mut self, now: Instant, has_requests: impl FnOnce() -> bool) {
-        match self.pending.take_if(|it| it.count >= READINGS_MIN || now - it.since >= READING_TIME_MAX) {
+        let is_ripe = |it: &mut Pending| {
+            it.count >= READINGS_MIN || now - it.since >= READING_TIME_MAX || it.least.backlog >= SURE_BACKLOG
+        };
+        match self.pending.take_if(is_ripe) {
             Some(Pending { least, longest_transit, count, has_transit, .. }) => {
                 let toward = |old: Duration, new: Duration| old - old / SMOOTHING + new / SMOOTHING;
                 if has_transit && least.transit < self.base {

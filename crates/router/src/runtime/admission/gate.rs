@@ -80,7 +80,7 @@ impl Gate {
             own: Lane::new(THREAD_FLOOR, PLACE_LIFETIME),
             own_bottleneck: Bottleneck::Router,
             reserve: Lane::new(RESERVE, PLACE_LIFETIME).limited_to(RESERVE, now),
-            ramp: Ramp::new(PLACE_LIFETIME, now),
+            ramp: Ramp::new(now),
             lanes: BTreeMap::new(),
             line: Line::default(),
             itineraries: Itineraries::default(),
@@ -182,10 +182,8 @@ impl Gate {
 
     /// Comes before a turn's tasks run.
     pub(in crate::runtime) fn begin_turn(&mut self, now: Instant, links: &Links, board: &Board) {
-        [&mut self.own, &mut self.reserve]
-            .into_iter()
-            .chain(self.lanes.values_mut())
-            .for_each(|lane| lane.reclaim(now));
+        self.own.reclaim_into(now, |taken_at, slot| self.ramp.note_return(taken_at, slot));
+        self.lanes.values_mut().chain([&mut self.reserve]).for_each(|lane| lane.reclaim(now));
         if now - self.reviewed_at >= TICK {
             self.review(now, links);
             self.post_lines(now, board);
@@ -229,9 +227,8 @@ impl Gate {
     fn issue(&mut self, way: Way, kind: u64, now: Instant) -> Place {
         let mut place = Place::default();
         place.kind = kind;
-        let spare = self.ramp.take(way, self.own.in_use(), now);
+        place.spare = self.ramp.take(way, self.own.in_use(), now);
         place.slots.push(self.own.take(now));
-        place.slots.extend(spare);
         self.admitted += 1;
         match (way, self.lanes.get_mut(&way).map(|lane| lane.take(now))) {
             (Way::Hotspot(_) | Way::NewKind(_), slot) => place.lasting = slot,
@@ -242,6 +239,7 @@ impl Gate {
 
     fn review(&mut self, now: Instant, links: &Links) {
         let (of_turns, turn) = self.turns.judge(now - std::mem::replace(&mut self.reviewed_at, now), now);
+        self.ramp.review(!self.line.is_empty() && links.any_troubled(), now);
         // Without a primary, requests wait as any others do, where they can find that their routes are stale.
         self.paths.retain(|&group, path| links.serving_term(group) == Some(path.term()));
         self.paths.iter_mut().for_each(|(&group, path)| path.judge(now, || links.running_statements(group) > 0));

@@ -126,9 +126,15 @@ impl Lane {
     /// An idle client, a long scan or a silent group thus keeps nobody out for long.
     /// Work that is only queued behind a long delay must keep its slot, or costly commands would be let in faster than they end.
     pub(super) fn reclaim(&mut self, now: Instant) {
+        self.reclaim_into(now, |_, _| {});
+    }
+
+    /// `take` is given each slot that has come back, with when it was taken.
+    pub(super) fn reclaim_into(&mut self, now: Instant, mut take: impl FnMut(Instant, Arc<Slot>)) {
         let lifetime = self.limit.as_ref().map_or(self.lifetime, |limit| self.lifetime.max(2 * limit.lag));
-        while let Some((_, slot)) = self.slots.pop_front_if(|(at, slot)| !slot.is_counted() || now - *at >= lifetime) {
+        while let Some((at, slot)) = self.slots.pop_front_if(|(at, slot)| !slot.is_counted() || now - *at >= lifetime) {
             slot.give_back();
+            take(at, slot);
         }
     }
 

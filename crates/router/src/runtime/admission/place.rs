@@ -2,7 +2,7 @@
 //!
 //! Invariant: each slot is counted until it is first given back, and never after.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -13,7 +13,7 @@ use waybill_protocol::GroupId;
 /// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
 #[derive(Default)]
 pub struct Place {
-    /// The first is in the thread's lane or its reserve. Others may be in a group's lane, and among the ramp's spares.
+    /// The first is in the thread's lane or its reserve. Another may be in a group's lane.
     pub(super) slots: SmallVec<[Arc<Slot>; 2]>,
     /// This one is in a document's lane or a new kind's, and counts even while its holder waits for a lock.
     pub(super) lasting: Option<Arc<Slot>>,
@@ -21,13 +21,15 @@ pub struct Place {
     pub(super) kind: u64,
     /// Its holder asked this one first.
     pub(super) first_group: OnceCell<GroupId>,
-    has_heard: Cell<bool>,
+    /// It is among the ramp's spares, and counts until its holder has had word from a group.
+    pub(super) spare: Option<Arc<Slot>>,
 }
 
 /// One lane's part of a place.
 pub(super) struct Slot {
     tally: Arc<Tally>,
     is_counted: AtomicBool,
+    awaits_word: AtomicBool,
 }
 
 /// What a lane's slots tell it.
@@ -46,8 +48,10 @@ impl Place {
 
     /// Its holder has been answered by a group, or has learnt why not.
     pub(crate) fn note_word(&self) {
-        if !self.has_heard.replace(true) {
-            self.slots.first().inspect(|slot| _ = slot.tally.heard.fetch_add(1, Relaxed));
+        if let Some(slot) = self.slots.first().filter(|slot| slot.awaits_word()) {
+            slot.awaits_word.store(false, Relaxed);
+            slot.tally.heard.fetch_add(1, Relaxed);
+            self.spare.iter().for_each(|spare| spare.give_back());
         }
     }
 
@@ -68,14 +72,19 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.lasting.iter().for_each(|slot| _ = slot.tally.aborted.fetch_add(1, Relaxed));
-        self.slots.iter().chain(&self.lasting).for_each(|slot| slot.give_back());
+        self.slots.first().inspect(|slot| slot.awaits_word.store(false, Relaxed));
+        self.slots.iter().chain(&self.lasting).chain(&self.spare).for_each(|slot| slot.give_back());
     }
 }
 
 impl Slot {
     pub(super) fn take(tally: &Arc<Tally>) -> Arc<Self> {
         tally.in_use.fetch_add(1, Relaxed);
-        Arc::new(Self { tally: tally.clone(), is_counted: AtomicBool::new(true) })
+        Arc::new(Self { tally: tally.clone(), is_counted: true.into(), awaits_word: true.into() })
+    }
+
+    pub(super) fn awaits_word(&self) -> bool {
+        self.awaits_word.load(Relaxed)
     }
 
     pub(super) fn is_counted(&self) -> bool {
