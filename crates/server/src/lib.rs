@@ -35,13 +35,3 @@ pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password, write_who
 pub use settings::{LogFormat, Setting, Settings};
 pub use starter::{STARTER_VARIABLE, await_pid_file};
 pub use waybill_node::DiskState;
-
-/// A temporary switch, for a trial.
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-pub(crate) use switch;

@@ -70,8 +70,6 @@ pub(super) struct Balance {
     worked: Duration,
     /// The part of that in which clients were queueing.
     worked_behind: Duration,
-    /// The part of it in turns that were large enough to be worth sharing.
-    worked_in_batches: Duration,
     requests: u32,
     surplus: Option<Surplus>,
 }
@@ -153,7 +151,7 @@ impl Threads {
 
 impl Balance {
     pub(super) fn new(loads: Loads, own: usize, now: Instant) -> Self {
-        let (worked, worked_behind, worked_in_batches) = Default::default();
+        let (worked, worked_behind) = Default::default();
         Self {
             loads,
             own,
@@ -162,7 +160,6 @@ impl Balance {
             rested_at: now,
             worked,
             worked_behind,
-            worked_in_batches,
             requests: 0,
             surplus: None,
         }
@@ -170,11 +167,8 @@ impl Balance {
 
     pub(super) fn note_turn(&mut self, began: Instant, now: Instant, connectivity: impl FnOnce() -> Connectivity) {
         self.worked += now - began;
-        if now - began >= LONG_TURN.mul_f64(crate::switch!("X_LONG", 1.0)) {
+        if now - began >= LONG_TURN {
             self.worked_behind += now - began;
-        }
-        if now - began >= Duration::from_secs_f64(crate::switch!("X_BATCH_US", 0.0) / 1e6) {
-            self.worked_in_batches += now - began;
         }
         let span = now - self.window_began;
         if span < WINDOW {
@@ -186,10 +180,9 @@ impl Balance {
         (load.latest, load.primaries) = (self.worked.div_duration_f64(span), primaries);
         load.mean = load.latest + (load.mean - load.latest) / span.div_duration_f64(MEAN_HALF_LIFE).exp2();
         let surplus = |(to, part)| Surplus { to, requests: part * f64::from(self.requests.max(1)) };
-        if load.latest <= BUSY || 2 * std::mem::take(&mut self.worked_in_batches) < self.worked {
+        if load.latest <= BUSY {
             self.rested_at = now;
         }
-        self.worked_in_batches = Duration::ZERO;
         let has_queue = 2 * std::mem::take(&mut self.worked_behind) > self.worked;
         let is_full = load.latest > BUSY && (has_queue || now - self.rested_at >= BUSY_TIME_MAX);
         self.surplus = if is_full { threads.spread(self.own, threads_max, now) } else { threads.gather(self.own, now) }
