@@ -290,6 +290,7 @@ fn a_rush_is_let_in_no_faster_than_its_group_answers_and_holds_up_no_other_group
 #[test]
 fn a_new_kind_of_transaction_begins_with_a_few_and_is_soon_free_though_none_ends() {
     let mut cluster = Cluster::with_stock();
+    cluster.elect_with_turns_of(G1, 1_000_000);
     cluster.pass(300);
     let open = |session: u32| {
         let new = insert(rawdoc! { "site": 1, "_id": session as i32 });

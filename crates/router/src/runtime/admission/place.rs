@@ -46,7 +46,7 @@ impl Place {
         self.first_group.get_or_init(|| group);
     }
 
-    /// Its holder has been answered by a group, or has learnt why not.
+    /// Its holder has been answered by a group, or has learnt why not, or has ended.
     pub(crate) fn note_word(&self) {
         if let Some(slot) = self.slots.first().filter(|slot| slot.awaits_word()) {
             slot.awaits_word.store(false, Relaxed);
@@ -72,8 +72,8 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.lasting.iter().for_each(|slot| _ = slot.tally.aborted.fetch_add(1, Relaxed));
-        self.slots.first().inspect(|slot| slot.awaits_word.store(false, Relaxed));
-        self.slots.iter().chain(&self.lasting).chain(&self.spare).for_each(|slot| slot.give_back());
+        self.note_word();
+        self.slots.iter().chain(&self.lasting).for_each(|slot| slot.give_back());
     }
 }
 
