@@ -359,6 +359,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Writes that waited for one lock left other deadlocks unbroken](limits/bug-writes_waiting_for_one_lock_leave_other_deadlocks_unbroken.md) | 2027-01-09 | fixed |
 | [Writes that waited for one lock shut out large documents](limits/bug-writes_waiting_for_one_lock_shut_out_large_documents.md) | 2027-01-09 | fixed |
 | [`rolesInfo` froze a router and filled its memory](limits/bug-roles_info_freezes_a_router_and_fills_its_memory.md) | 2027-01-09 | fixed |
+| [A first rush of costly writes was let in whole](limits/bug-first_rush_of_costly_writes_is_let_in_whole.md) | 2027-01-10 | fixed |
 | [A rare kind of command starves behind a crowd of its own address](limits/bug-rare_commands_starve_behind_a_crowd_of_their_own_address.md) | 2027-01-10 | fixed |
 
 ## Lost groups

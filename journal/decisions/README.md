@@ -205,6 +205,8 @@ The problem, the options that were tried, and why one was chosen.
 | [In a cluster of one group, a write carries its claim](claiming-writes.md) | 2027-01-10 | current |
 | [Letting whatever nobody waits for ride](riders.md) | 2027-01-10 | current |
 | [One gate: work waits before it holds anything](the-gate.md) | 2027-01-10 | current |
+| [The gate lets a rush in by steps, and takes no jitter for a queue](a-gate-for-rushes-and-jitter.md) | 2027-01-10 | current |
+| [What a request costs a router](what-a-request-costs-a-router.md) | 2027-01-10 | current |
 
 ## Storage
 

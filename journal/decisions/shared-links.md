@@ -2,6 +2,8 @@
 
 *2027-01-10 · operations · current*
 
+[A later page](what-a-request-costs-a-router.md#when-a-link-holds) asks for more company before a link holds.
+
 **Problem.** At full size nearly every request and reply had a packet to itself: 3,600 connections carried about 170 requests a second each, and the network's round trip grew fivefold with the load.
 [It is packets that fill it](../measurements/where-the-time-goes.md), and not bytes. This page replaces what [threads.md](threads.md) says of each thread's own sockets.
 

@@ -2,6 +2,8 @@
 
 *2027-01-10 · speed · current*
 
+[A later page](a-gate-for-rushes-and-jitter.md) adds a ramp for rushes, changes how a path is judged, and has newer figures for what is not met.
+
 **Problem.** At full size a backlog fed itself. Queues formed between a transaction's statements, which lengthened every lock and bred reruns, and a third of the moves were not done.
 Five limiters acted on load, most of them only after a write had asked its claim replicas. A move begins at its pallet's group, so none held it back for a full hub.
 
