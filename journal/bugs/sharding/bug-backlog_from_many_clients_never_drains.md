@@ -46,8 +46,8 @@ A resync still copies at a fixed pace, and does not slow down for a group that i
 | 9,109 | 84% | 0.2 |
 | 9,516 | 83% | 2.1 |
 
-**With [the ramp, and more delay for a long line](../../decisions/a-gate-for-rushes-and-jitter.md),** on a `quick` build and eight cores, it passed four times of six, so it stays open. The first two rows are of an earlier ramp.
-Compilers and tests were found on the same cores just after the last two runs, so those may say nothing of the gate. They were not repeated.
+**With [the ramp, and more delay for a long line](../../decisions/a-gate-for-rushes-and-jitter.md),** on a `quick` build and eight cores, it passed four times of seven, so it stays open. The first two rows are of an earlier ramp.
+Compilers and tests shared those cores during the last three runs, so those may say nothing of the gate. They were not repeated.
 
 | Capacity, writes a second | Served in the burst | Seconds' writes owed at the end |
 |--:|--:|--:|
@@ -57,3 +57,4 @@ Compilers and tests were found on the same cores just after the last two runs, s
 | 8,300 | 83% | 0.2 |
 | About 7,800 | It could not tell: a third was unserved before the burst | |
 | 4,704 | 50% | 20 |
+| About 5,000 | It could not tell: a tenth was unserved before the burst | |
