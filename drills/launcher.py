@@ -95,10 +95,21 @@ def send(pids: Iterable[int], what: signal.Signals, missing_ok: bool = False) ->
                 raise
 
 
+def has_stopped(pid: int) -> bool:
+    """A thread that waits for a disk stops before it does anything else, and so counts. So does a process that has gone."""
+    threads = Path(f"/proc/{pid}/task")
+    try:
+        return not any(stat.read_text().rpartition(") ")[2].startswith(("R", "S")) for stat in threads.glob("*/stat"))
+    except OSError:
+        return not threads.exists()
+
+
 @contextlib.contextmanager
 def paused(pids: Sequence[int], missing_ok: bool = False) -> Iterator[None]:
     try:
         send(pids, signal.SIGSTOP, missing_ok)
+        # The signal is sent at once, but on a busy machine other threads go on serving until one of them has taken it.
+        wait_for(lambda: all(map(has_stopped, pids)), f"{pids} to stop", 30, every_s=0.001)
         yield
     finally:
         send(pids, signal.SIGCONT, missing_ok)
