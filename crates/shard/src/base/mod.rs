@@ -4,5 +4,4 @@ pub(crate) mod cache;
 pub(crate) mod halt;
 pub(crate) mod keys;
 pub(crate) mod rota;
-pub(crate) mod short_bytes;
 pub(crate) mod wait;

@@ -70,8 +70,8 @@ impl<'a> Remaining<'a> {
 }
 
 /// The edge just beyond an entry, or beyond a document's versions.
-pub(crate) fn edge_after(row: &[u8], reverse: bool) -> Bytes {
-    if reverse { Bytes::copy_from_slice(row) } else { versions_end(row).into() }
+pub(crate) fn edge_after(row: &Bytes, reverse: bool) -> Bytes {
+    if reverse { row.clone() } else { versions_end(row).into() }
 }
 
 pub(crate) struct Cursor<'a> {

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{Chain, Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
 
@@ -34,9 +35,12 @@ pub(crate) struct Version {
 ///
 /// Invariant: what it holds of a document is its latest staged version, whichever thread has put it here.
 pub(crate) struct Documents {
-    latest: RwLock<Cache<DocumentKey, Version>>,
+    latest: RwLock<Cache<CacheKey, Version>>,
     holders: Mutex<Holders>,
 }
+
+/// Most lie within their slots, so that a search follows no pointer to compare one.
+type CacheKey = SmallVec<[u8; 32]>;
 
 impl Documents {
     pub(crate) fn new(cache_bytes: usize) -> Self {
@@ -46,7 +50,7 @@ impl Documents {
 
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.
     pub(crate) fn peek(&self, key: &DocumentKey) -> Option<Document> {
-        self.latest.write().get(key)?.body.clone()
+        self.latest.write().get(&key.bytes()[..])?.body.clone()
     }
 
     pub(crate) fn latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
@@ -64,7 +68,7 @@ impl Documents {
         let latest = if remember {
             Some(self.cached_or_loaded(view, key, false)?)
         } else {
-            self.latest.read().peek(key).cloned()
+            self.latest.read().peek(&key.bytes()[..]).cloned()
         };
         let version = match latest {
             Some(latest) if latest.time <= time => latest,
@@ -80,7 +84,7 @@ impl Documents {
     }
 
     fn cached_or_loaded(&self, view: View<'_>, key: &DocumentKey, keeps_vacancy: bool) -> Result<Version, StoreError> {
-        if let Some(cached) = self.latest.write().get(key) {
+        if let Some(cached) = self.latest.write().get(&key.bytes()[..]) {
             return Ok(cached.clone());
         }
         let began = view.staged().sequence(Table::Documents);
@@ -103,7 +107,7 @@ impl Documents {
     }
 
     pub(crate) fn forget(&self, key: &DocumentKey) {
-        self.latest.write().take(key);
+        self.latest.write().take(&key.bytes()[..]);
     }
 
     /// For a version that has just been staged.
@@ -120,9 +124,9 @@ impl Documents {
     }
 }
 
-fn insert(cache: &mut Cache<DocumentKey, Version>, key: &DocumentKey, latest: Version) {
+fn insert(cache: &mut Cache<CacheKey, Version>, key: &DocumentKey, latest: Version) {
     let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
-    cache.insert(key.clone(), latest, bytes);
+    cache.insert(CacheKey::from_slice(key.bytes()), latest, bytes);
 }
 
 pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
@@ -299,7 +303,9 @@ impl<'a> DocumentScan<'a> {
         let is_in_row = kind == VersionKind::Deleted || kind == VersionKind::Whole && bytes > 0;
         let is_at_hand = !self.reverse && (is_in_row || self.rows.values() == Values::All);
         let cache = self.cache.filter(|_| !(is_at_hand && is_in_row && bytes <= COPIED_BYTES_MAX));
-        if let Some(cached) = cache.and_then(|it| it.latest.read().peek(key).filter(|it| it.body.is_some()).cloned()) {
+        if let Some(cached) =
+            cache.and_then(|it| it.latest.read().peek(&key.bytes()[..]).filter(|it| it.body.is_some()).cloned())
+        {
             self.credit += 1;
             return Ok(Some(cached));
         } else if is_at_hand {

@@ -250,13 +250,13 @@ impl Run<'_, '_, '_> {
 
     /// One of a list of `_id`s. Unlike a scan, this can use the cache and the store's filters.
     fn document(&mut self, key: DocumentKey, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
-        let row = key.clone();
-        if !(start..end).contains(&row.bytes()) {
+        let row = key.bytes().clone();
+        if !(start..end).contains(&&row[..]) {
             return Ok(ControlFlow::Continue(()));
         }
         let version = self.fetch(&key)?;
         let flow = self.offer(key, version, |_| Ok(true))?;
-        Ok(if self.stops_at(row.bytes(), flow) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        Ok(if self.stops_at(&row, flow) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
     fn documents(&mut self, reverse: bool, start: Vec<u8>, end: Vec<u8>) -> Result<ControlFlow<()>> {
@@ -284,7 +284,7 @@ impl Run<'_, '_, '_> {
             let Some((key, version)) = merge(&mut stored, &mut own, reverse) else {
                 return Ok(ControlFlow::Continue(()));
             };
-            let row = key.clone();
+            let row = key.bytes().clone();
             self.searched.rows += rows_in(meter.read());
             let flow = match version.unwrap_or(Met::Version(Version::default())) {
                 Met::Rejected { time, bytes } => {
@@ -299,7 +299,7 @@ impl Run<'_, '_, '_> {
                     self.offer(key, version, |_| Ok(true))?
                 }
             };
-            if self.stops_at(row.bytes(), flow) {
+            if self.stops_at(&row, flow) {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -387,7 +387,7 @@ impl Run<'_, '_, '_> {
         self.searched.stopped_at = Some(Stop { legs_done, edges, passed, ring: None });
     }
 
-    fn stops_at(&mut self, row: &[u8], flow: ControlFlow<()>) -> bool {
+    fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
         self.searched.rows += 1;
         let stops = flow.is_break() || self.searched.rows >= self.rows_max;
         if stops {

@@ -156,7 +156,7 @@ impl Source<'_> {
                 )
             }),
             Source::Documents(scan) => {
-                scan.next()?.map(|(key, version)| (key.to_bytes(), key, Found::Version(version.body)))
+                scan.next()?.map(|(key, version)| (key.bytes().clone(), key, Found::Version(version.body)))
             }
         })
     }

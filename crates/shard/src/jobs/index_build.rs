@@ -150,7 +150,7 @@ impl Jobs {
         for index in indexes {
             let Build::Running { since, next, takeovers } = index.state.build.clone() else { continue };
             let build = match &stepped {
-                Ok(Some(Stepped::To(key))) => Build::Running { since, next: key.to_bytes(), takeovers: 0 },
+                Ok(Some(Stepped::To(key))) => Build::Running { since, next: key.bytes().clone(), takeovers: 0 },
                 Ok(Some(Stepped::ToTheEnd)) => Build::Ready(log.tick(env)),
                 Ok(Some(Stepped::Failed(id, error))) if *id == index.id => Build::Failed(error.clone()),
                 Ok(Some(_)) if takeovers > 0 => Build::Running { since, next, takeovers: 0 },

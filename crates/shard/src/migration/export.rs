@@ -255,7 +255,7 @@ fn pack_changes(
             }
             None => {
                 bytes += first.bytes().len() + shard_key.len();
-                migration_batch.departed.push((first.to_bytes(), shard_key.clone().into()));
+                migration_batch.departed.push((first.bytes().clone(), shard_key.clone().into()));
             }
         }
     }

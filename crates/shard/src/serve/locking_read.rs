@@ -62,7 +62,7 @@ pub(super) fn lock_for_read(
         return Ok(done(true, false, None));
     }
     let contended = refreshed_to.is_some() || documents.iter().any(|(key, _)| txns.read_then_written().contains(key));
-    let documents = documents.into_iter().map(|(key, body)| LockedDocument { key: Pin(key.to_bytes()), body });
+    let documents = documents.into_iter().map(|(key, body)| LockedDocument { key: Pin(key.bytes().clone()), body });
     Ok(StatementResult::Locked(Box::new(Locked { documents: documents.collect(), pin, contended, is_current })))
 }
 
@@ -106,7 +106,7 @@ fn claim_matches(
         };
     }
     let any_one = documents.first().map(|(key, _)| key).filter(|key| limit == 1 && search.collection.can_pin(key));
-    let pin = search.point().or(any_one).filter(|_| !search.needs_index()).map(|key| Pin(key.to_bytes()));
+    let pin = search.point().or(any_one).filter(|_| !search.needs_index()).map(|key| Pin(key.bytes().clone()));
     let has_all = count >= limit || count > 0 && pin.is_some() || !Rule::CheckLockedAreAll.holds();
     let is_current = has_all || is_unchanged_since_snapshot(env, log, data, txns, context, target, &search)?;
     Ok(Some(Claimed { pin, documents, is_current }))

@@ -110,7 +110,7 @@ impl Transactions {
             ROWS_PER_FETCH + ROWS_PER_STATEMENT + rows_to_stage(data.collections(), key, [body, body], &[])
         });
         let read_locks = open.clone().flat_map(|open| open.read_locks.documents());
-        let held = read_locks.map(DocumentKey::bytes).chain(prepare.pins.iter().map(|(_, pin)| &pin.0[..]));
+        let held = read_locks.map(DocumentKey::bytes).chain(prepare.pins.iter().map(|(_, pin)| &pin.0));
         let held = held.map(|key| 1 + key.len() / INHERITED_BYTES_PER_ROW);
         let bytes = open.map(|open| open.writes.bytes / INHERITED_BYTES_PER_ROW);
         let spans = waybill_protocol::encoded_size(&prepare.pinned_keys) / INHERITED_BYTES_PER_ROW;

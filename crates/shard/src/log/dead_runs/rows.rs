@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Scan, StoreError, Table, VERSIONS_END, versions_end};
 
-use crate::base::short_bytes::ShortBytes;
 use crate::log::dead_runs::{Age, Run};
 use crate::log::overlay::{EntryNumber, View};
 use crate::log::staged::Sequence;
@@ -49,7 +49,7 @@ struct Stretch<'a> {
 /// What the scan has passed since its last live row.
 struct Walked {
     from: Edge,
-    last_dead: Option<ShortBytes>,
+    last_dead: Option<Bytes>,
     rows: u64,
     leaps: u64,
     dead_by: Timestamp,
@@ -58,8 +58,8 @@ struct Walked {
 /// A place between keys, named in the direction of the scan.
 enum Edge {
     At(Vec<u8>),
-    Before(ShortBytes),
-    After(ShortBytes),
+    Before(Bytes),
+    After(Bytes),
 }
 
 impl Edge {
@@ -112,9 +112,9 @@ impl<'a> LeapingRows<'a> {
     }
 
     /// Goes back to the start of the document that it stands on, and from there on reads every value.
-    pub(crate) fn read_all_from(&mut self, document: &[u8]) {
+    pub(crate) fn read_all_from(&mut self, document: &Bytes) {
         self.values = Values::All;
-        self.move_to(Edge::Before(ShortBytes::concat(&[document])).into_key(self.reverse));
+        self.move_to(Edge::Before(document.clone()).into_key(self.reverse));
     }
 
     /// A time by which all that has been leapt over had died.
@@ -154,12 +154,12 @@ impl<'a> LeapingRows<'a> {
     }
 
     /// `died` is given if the newest row of this document or entry is its death: the time, and what reveals it.
-    pub(crate) fn pass(&mut self, key: &[u8], died: Option<(Timestamp, EntryNumber)>) {
+    pub(crate) fn pass(&mut self, key: &Bytes, died: Option<(Timestamp, EntryNumber)>) {
         let cutoff = if self.age() == Age::Latest { self.time } else { self.time.before(SETTLES_AFTER) };
         match died {
             // Otherwise a leap would not know to wait for the row's entry.
             Some((since, EntryNumber::NONE)) if since <= cutoff => {
-                self.walked.last_dead = Some(ShortBytes::concat(&[key]));
+                self.walked.last_dead = Some(key.clone());
                 self.walked.rows += 1;
                 self.walked.dead_by = self.walked.dead_by.max(since);
             }
@@ -171,16 +171,13 @@ impl<'a> LeapingRows<'a> {
                     from.extend_from_slice(&VERSIONS_END);
                 }
             }
-            _ => self.note_walked(
-                Edge::Before(ShortBytes::concat(&[key])),
-                Edge::At(Edge::After(ShortBytes::concat(&[key])).into_key(self.reverse)),
-            ),
+            _ => self.note_walked(Edge::Before(key.clone()), Edge::At(Edge::After(key.clone()).into_key(self.reverse))),
         }
     }
 
     /// Seeks past the rest of this document's versions.
-    pub(crate) fn skip(&mut self, document: &[u8]) {
-        self.move_to(Edge::After(ShortBytes::concat(&[document])).into_key(self.reverse));
+    pub(crate) fn skip(&mut self, document: &Bytes) {
+        self.move_to(Edge::After(document.clone()).into_key(self.reverse));
     }
 
     /// Goes on from a place ahead. What lies between is not known to be dead, so no run may span it.
