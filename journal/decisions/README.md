@@ -96,6 +96,7 @@ The problem, the options that were tried, and why one was chosen.
 
 | Page | Date | Status |
 |---|---|---|
+| [Taking work off a hub's deciding thread](the-hubs-thread.md) | 2027-01-10 | current |
 | [The slice: parts of the full-size cluster, on one machine](the-slice.md) | 2027-01-10 | current |
 
 ## Queries
