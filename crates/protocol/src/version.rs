@@ -20,6 +20,8 @@ impl VersionGate {
     pub const UPTIMES: Self = Self(32);
     /// A router's threads share a connection to each node, which holds messages to share packets. It too goes by the peer's build.
     pub const CHANNELS: Self = Self(32);
+    /// A primary may ask its secondaries how late their echoes to each other are.
+    pub const DELAYS: Self = Self(32);
     /// The catalog counts the routers that have stopped one after another.
     pub const DRAIN_COUNTS: Self = Self(32);
     /// Data nodes keep the catalog's latest membership, and give it to routers.

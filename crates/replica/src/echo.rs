@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex, MemberId, Membership};
 
+use crate::delays::Recent;
+
 pub(crate) struct Echoes {
     paths: Vec<Path>,
     round: u64,
@@ -22,6 +24,9 @@ pub(crate) struct Echoes {
     excuse: Duration,
     excused_until: Instant,
     large_entries: LargeEntries,
+    /// How late its timers have run, and how much of each echo that explains while it is busy.
+    overdue: Recent,
+    own_turns: Duration,
 }
 
 /// Late echoes are put down to entries that fill the links by themselves, unless those are late too. Slow syncs are not.
@@ -35,7 +40,7 @@ struct LargeEntries {
     distrusted_until: Instant,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Path {
     peer: MemberId,
     is_awaited: bool,
@@ -47,6 +52,9 @@ struct Path {
     is_slow: bool,
     /// Kept like the score, but only since the backups were last anything but prompt with each other.
     blame: u32,
+    times: Recent,
+    /// The least time that it has ever shown.
+    distance: Option<Duration>,
 }
 
 const LATE: Duration = Duration::from_millis(50);
@@ -63,6 +71,8 @@ const PROMPT_SAMPLES_MIN: u32 = 2;
 /// A peer that says nothing is not slow but gone, and other rules deal with it.
 const ROUNDS_UNHEARD_MAX: u32 = 3;
 const LONG_TURN: Duration = Duration::from_millis(10);
+/// An echo waits for the turn in which it is due, for the end of the one that sends it, and for the one in which it returns.
+const TURNS_IN_ECHO: u32 = 3;
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
 /// At 80 Mbit/s, shared by two backups. A link that takes longer is to blame after all.
 const SENDING_PER_MIB: Duration = Duration::from_millis(200);
@@ -81,6 +91,8 @@ impl Echoes {
             excuse: Duration::ZERO,
             excused_until: Instant::default(),
             large_entries: LargeEntries::default(),
+            overdue: Recent::default(),
+            own_turns: Duration::ZERO,
         }
     }
 
@@ -105,11 +117,14 @@ impl Echoes {
         if !excuse.is_zero() && overdue >= LONG_TURN {
             (self.excuse, self.excused_until) = (excuse, now + EXCUSED_FOR);
         }
+        self.overdue.push(overdue);
+        self.own_turns = excuse.min(TURNS_IN_ECHO * self.overdue.usual().unwrap_or(overdue));
         self.large_entries.review(now, committed);
         let is_late = self.is_late(now, LATE.max(now - self.due_at));
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
                 path.record(is_late, self.weight);
+                path.times.push(now - self.due_at);
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
@@ -123,9 +138,24 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
+                let took = now - self.due_at;
                 path.record(is_late, self.weight);
+                path.times.push(took);
+                path.distance = Some(path.distance.map_or(took, |least| least.min(took)));
             }
         }
+    }
+
+    /// How much longer than its distance the path to that peer usually takes, if that is known.
+    pub(crate) fn delay_to(&self, peer: MemberId) -> Option<Duration> {
+        let path = self.paths.iter().find(|path| path.peer == peer && path.rounds_unheard <= ROUNDS_UNHEARD_MAX)?;
+        let delay = path.times.usual()?.saturating_sub(path.distance? + self.own_turns);
+        (self.due_at >= self.large_entries.excuse_until).then_some(delay)
+    }
+
+    /// The least delay to any peer but that one.
+    pub(crate) fn delay_but_for(&self, peer: MemberId) -> Option<Duration> {
+        self.paths.iter().filter(|path| path.peer != peer).filter_map(|path| self.delay_to(path.peer)).min()
     }
 
     fn is_late(&self, now: Instant, took: Duration) -> bool {
@@ -134,8 +164,13 @@ impl Echoes {
 
     pub(crate) fn forget(&mut self, is_forgotten: impl Fn(MemberId) -> bool) {
         for path in self.paths.iter_mut().filter(|path| is_forgotten(path.peer)) {
-            *path = Path { peer: path.peer, ..Path::default() };
+            *path = Path { peer: path.peer, distance: path.distance, ..Path::default() };
         }
+    }
+
+    /// Another node takes that member's place, and may be anywhere.
+    pub(crate) fn forget_distance(&mut self, peer: MemberId) {
+        self.paths.iter_mut().filter(|path| path.peer == peer).for_each(|path| path.distance = None);
     }
 
     /// When it stops leading. Its entries may never be committed, through no fault of its links.

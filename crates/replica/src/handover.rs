@@ -36,7 +36,7 @@ pub(crate) struct Handover {
     shrinking_until: Instant,
 }
 
-/// An operator's reason why a member should not be handed the lead. It never keeps one from standing for election.
+/// Why a member should not be handed the lead: an operator's wish, or its having just left it for a quicker machine. It never keeps one from standing for election.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Reluctance {
     #[default]
@@ -144,6 +144,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.handover.is_wanted = true;
         } else if self.handover.is_emptied && !successor.is_emptied() {
             self.handover.is_wanted |= self.is_steady(successor);
+        } else if self.is_on_quicker_machine(successor) && self.handover.relieved_at.is_none() {
+            if self.handover.stepped_down_until <= self.now {
+                tracing::warn!(successor = successor.member.0, "a backup's machine answers sooner than this one");
+            }
+            let rested_at = self.now + self.delays.rest();
+            self.handover.stepped_down_until = rested_at.max(self.handover.stepped_down_until);
+            self.handover.is_wanted = true;
         }
     }
 
@@ -163,6 +170,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.is_as_well(backup)
             && backup.steady_heartbeats >= STEADY_HEARTBEATS
             && backup.health.router_links >= self.handover.router_links.direct
+    }
+
+    fn is_on_quicker_machine(&self, backup: &Backup) -> bool {
+        backup.standing.quicker.holds() && backup.health.place != self.config.place && self.is_willing(backup)
+    }
+
+    /// It may be given the lead for the sake of balance or of speed.
+    fn is_willing(&self, backup: &Backup) -> bool {
+        self.is_steady(backup) && backup.health.reluctance == Reluctance::None && !backup.standing.slower.holds()
     }
 
     pub fn set_router_links(&mut self, links: RouterLinks) {
@@ -198,8 +214,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn lead(&self) -> Option<Lead> {
         let place = self.config.place;
         let elsewhere = || self.voting_backups().filter(|backup| backup.health.place != place);
-        let steady = elsewhere().filter(|b| self.is_steady(b) && b.health.reluctance == Reluctance::None);
-        let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
+        let willing = elsewhere().filter(|backup| self.is_willing(backup));
+        let successors = willing.map(|backup| (backup.member, backup.health.place)).collect();
         let backups_zones = elsewhere().map(|backup| backup.health.place.zone).collect();
         elsewhere().next().map(|_| Lead { term: self.term(), place, successors, backups_zones })
     }
@@ -248,7 +264,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let health =
                 (!b.health.disk_trouble, b.is_fit() && !b.is_emptied(), self.is_as_well(b), b.health.router_links);
             let stays = self.now >= self.handover.shrinking_until || Size::AS_FOUNDED.votes(b.member);
-            (stays, Some(b.member) != failed, health, std::cmp::Reverse(b.health.reluctance), self.matched(b.member))
+            let (reluctance, speed) = (b.health.reluctance, (!b.standing.slower.holds(), b.standing.quicker.holds()));
+            (stays, Some(b.member) != failed, health, std::cmp::Reverse(reluctance), speed, self.matched(b.member))
         })
     }
 }

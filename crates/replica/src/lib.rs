@@ -11,6 +11,7 @@ mod apply;
 mod config;
 mod confirm;
 mod consensus;
+mod delays;
 mod disk_generation;
 mod dispute;
 mod donor;

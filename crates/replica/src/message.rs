@@ -208,6 +208,11 @@ pub(crate) enum Body {
     Assurance {
         nonce: u64,
     },
+
+    /// The addressee is to time its peers, and to answer with `Delay` once it has.
+    RequestDelay,
+    /// The least that the sender has to any peer but the addressee. See `delays`.
+    Delay(Duration),
 }
 
 impl Body {

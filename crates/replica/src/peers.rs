@@ -181,6 +181,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.forget_votes();
         }
         self.forget_progress(member);
+        self.echoes.forget_distance(member);
         self.suspect_primary(member);
     }
 
@@ -252,6 +253,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if peer.incarnation.replace(sender) != Some(sender) {
             self.forget_progress(from);
             self.echoes.forget(|peer| peer == from);
+            self.delays.note_new_run();
             self.suspect_primary(from);
             self.note_new_run();
         }

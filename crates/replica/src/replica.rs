@@ -11,6 +11,7 @@ use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaSt
 use crate::apply::Applier;
 use crate::confirm::Confirmations;
 use crate::consensus::{RaftStorage, start_raft};
+use crate::delays::Delays;
 use crate::disk_generation::Claim;
 use crate::donor::Donation;
 use crate::doubt::Doubt;
@@ -62,6 +63,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) election: ElectionTimer,
     pub(crate) silence: Silence,
     pub(crate) echoes: Echoes,
+    pub(crate) delays: Delays,
     pub(crate) processor: Processor,
     pub(crate) following: Following,
     /// The most that every member has been known to hold, under any primary. It is only for reports, since disks can go back.
@@ -125,6 +127,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             replacing: Replacing::default(),
             size: Size::AS_FOUNDED,
             echoes: Echoes::new(others.clone(), config.heartbeat),
+            delays: Delays::default(),
             peers: others.map(|member| Peer::new(member, random.random())).collect(),
             outbox: Outbox::default(),
             syncer: Syncer::default(),
@@ -213,6 +216,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Confirmed { term, round } => self.handle_confirmed(from, term, round),
             Body::RequestEcho { round } => self.send(from, Body::Echo { round }),
             Body::Echo { round } => self.echoes.handle_echo(now, from, round),
+            Body::RequestDelay => self.handle_delay_request(from),
+            Body::Delay(delay) => self.handle_delay(from, delay),
             Body::Relay { tunnel, message } => relayed = self.handle_relay(from, tunnel, message),
             Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
@@ -282,6 +287,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.applier.tick(self.config.heartbeat, self.majority_committed());
             self.request_echoes(overdue);
             self.send_heartbeats();
+            self.compare_delays();
             self.tend_size();
             self.tend_handover();
             self.tend_resync();

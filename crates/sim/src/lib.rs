@@ -55,6 +55,8 @@ mod scenes;
 mod script;
 mod shape;
 #[cfg(test)]
+mod slow_machine;
+#[cfg(test)]
 mod spanning;
 mod testbed;
 mod twin;

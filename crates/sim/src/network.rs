@@ -20,6 +20,8 @@ pub(crate) struct Network<M> {
     latency_max: Duration,
     /// Processes that are nearer to each other than to the rest, and the longest latency between them.
     pub neighbours: (Vec<Process>, Duration),
+    /// Processes whose messages all take longer, and by how much.
+    pub late_senders: (Vec<Process>, Duration),
     pub storm: Option<Storm>,
     /// A storm on one process's links alone.
     pub bad_links: Option<(Process, Storm)>,
@@ -52,6 +54,7 @@ impl<M: Clone> Network<M> {
             dice,
             latency_max,
             neighbours: Default::default(),
+            late_senders: Default::default(),
             storm: None,
             bad_links: None,
             cuts: BTreeMap::new(),
@@ -90,6 +93,7 @@ impl<M: Clone> Network<M> {
                 return arrive(now + self.dice.span(millis(1)..=lateness_max), message);
             }
         }
+        let now = if self.late_senders.0.contains(&from) { now + self.late_senders.1 } else { now };
         let is_near = [from, to].iter().all(|process| self.neighbours.0.contains(process));
         let earliest = now + if is_near { self.dice.span(micros(50)..=self.neighbours.1) } else { self.latency() };
         let arrival = self.last_arrival.entry((from, to)).or_default();

@@ -18,5 +18,6 @@ mod resync;
 mod returning;
 mod room;
 mod rot;
+mod slow_machines;
 mod unwell;
 mod walk;

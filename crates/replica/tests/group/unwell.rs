@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_protocol::{MemberId, Place};
+use waybill_protocol::{FORMAT_VERSION, MemberId, Place};
 use waybill_replica::{ProcessorUse, RouterLinks};
 
 use crate::disk::entry_of;
 use crate::harness::{ALL, Group};
 
-const BUSY: ProcessorUse = ProcessorUse { running: 0.4, queued: 0.0, wait: Duration::ZERO };
+pub(crate) const BUSY: ProcessorUse = ProcessorUse { running: 0.4, queued: 0.0, wait: Duration::ZERO };
 
 /// Under load, with each member in a zone of its own.
-fn busy_group(seed: u64) -> Group {
-    let mut group = Group::new(seed, |_| {});
+pub(crate) fn busy_group(seed: u64) -> Group {
+    let mut group = Group::new(seed, |config| config.required_format = FORMAT_VERSION);
     for member in ALL {
         group.crash(member);
         group.config.place = Place { zone: member as u32, machine: 0 };
@@ -43,7 +43,7 @@ fn pause_primary(group: &mut Group, pause_ms: u64) -> Option<u64> {
     replaced_after
 }
 
-fn is_offered_the_lead(group: &mut Group, member: usize) -> bool {
+pub(crate) fn is_offered_the_lead(group: &mut Group, member: usize) -> bool {
     let [primary, ..] = group.roles();
     group.replica(primary).lead().unwrap().successors.iter().any(|(it, _)| *it == MemberId(member as u64 + 1))
 }
