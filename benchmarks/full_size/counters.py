@@ -19,8 +19,8 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 PROTOCOL_COUNTERS = {"OutSegs", "RetransSegs", "TCPTimeouts", "TCPLossProbes", "TCPOrigDataSent", "RcvbufErrors"}
 # From <linux/sched.h>.
 PF_KTHREAD = 0x200000
-METRIC = re.compile(r'^waybill_(\w+)(?:\{command="(\w+)"\})? (\S+)$', re.MULTILINE)
-GAUGES = {"primary", "waiting_requests", "open_transactions", "prepared_transactions", "connections", "groups_relayed", "links"}
+METRIC = re.compile(r"^waybill_(\w+)(?:\{(.*)\})? (\S+)$", re.MULTILINE)
+GAUGES = {"primary", "waiting_requests", "open_transactions", "prepared_transactions", "connections", "links", "gate_waiting", "store_bytes"}
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -100,12 +100,12 @@ def metrics(processes: dict[int, str]) -> tuple[Counts, Counts]:
     for pid, process in processes.items():
         with contextlib.suppress(OSError, ValueError):
             address = _http_address(pid).replace("0.0.0.0", "127.0.0.1")
-            for name, command, value in METRIC.findall(DIRECT.open(f"http://{address}/metrics", timeout=1).read().decode()):
-                key = f"metric/{process}/{name.removesuffix('_total')}" + (f"/{command}" if command else "")
+            for name, labels, value in METRIC.findall(DIRECT.open(f"http://{address}/metrics", timeout=1).read().decode()):
+                key = "/".join(["metric", process, name.removesuffix("_total"), *re.findall(r'"(.*?)"', labels)])
                 if name in GAUGES:
                     gauges[key] = float(value)
                 elif name.endswith(("_total", "_sum", "_count")):
-                    counters[key] = float(value) * (1000 if name.endswith("_seconds_sum") else 1)
+                    counters[key] = float(value) * (1000 if name.endswith(("_seconds_sum", "_seconds_total")) else 1)
     return counters, gauges
 
 

@@ -1,7 +1,7 @@
 """The steps that run on each machine. Each leaves its record in that machine's own folder."""
 
 import collections
-import concurrent.futures
+import contextlib
 import gzip
 import itertools
 import json
@@ -13,27 +13,36 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from benchmarks.full_size import counters, probes
 
 SAMPLE_S = 2
-GRADE_S = 5
+GRADE_S = 10
+# About what a machine sends at the peak, in packets a second and the bytes of each.
+GRADE_PACKETS = (15000, 100)
 SYNCS = 200
-# The packets that each machine sends in a second, and their bytes. The last three have the same bytes a second.
-CONTROL_STEPS = ((0, 0), (6000, 100), (12000, 100), (25000, 100), (50000, 100), (500, 40000), (6000, 3333), (25000, 800))
+# The packets that each machine sends in a second, and their bytes. The last has as many bytes a second as the peak.
+CONTROL_STEPS = ((0, 0), (12000, 100), (25000, 100), (50000, 100), (500, 40000))
 CONTROL_STEP_S = 2 * SAMPLE_S
 
 
-def grade(host: str, data: Path, records: Path) -> None:
-    """Measures how fast this machine's cores and its disk are, and how much time its host steals while every core works."""
-    cores, before = len(os.sched_getaffinity(0)), counters.processor_times()
-    with concurrent.futures.ProcessPoolExecutor(cores) as pool:
-        speed = statistics.mean(pool.map(_loops_per_s, [GRADE_S] * cores))
+def grade(host: str, hosts: list[str], port: int, data: Path, records: Path) -> None:
+    """Measures this machine's cores and disk, and then its round trips and stolen time while every machine sends packets.
+
+    A crowded host shows itself under packets, and not while every core spins.
+    """
+    times_ms: list[float] = []
+    _start(lambda: probes.answer_round_trips(socket.gethostbyname(host), port))
+    cores, sync_ms = len(os.sched_getaffinity(0)), _sync_ms(data)
+    speed, before = _loops_per_s(1), counters.processor_times()
+    _start(lambda: probes.time_round_trips([other for other in hosts if other != host], port, lambda _, us: times_ms.append(us / 1000)))
+    with _datagrams(host, hosts, port) as send:
+        send(*GRADE_PACKETS, time.time(), GRADE_S)
     spent = {state: time - before[state] for state, time in counters.processor_times().items()}
-    stolen = spent["cpu/steal"] / sum(spent.values())
-    figures = {"host": host, "cores": cores, "speed": round(speed), "stolen": round(stolen, 3), "sync_ms": round(_sync_ms(data), 3)}
+    figures = {"host": host, "cores": cores, "speed": round(speed), "stolen": round(spent["cpu/steal"] / sum(spent.values()), 3)}
+    figures |= {"sync_ms": round(sync_ms, 3), "round_trip_ms": round(statistics.median(times_ms), 2)}
     (records / "machine.json").write_text(json.dumps(figures))
     print(*figures.values())
 
@@ -100,31 +109,42 @@ def _start(work: Callable[[], None]) -> None:
 def timed(name: str, command: list[str], records: Path) -> int:
     began = time.time()
     status = subprocess.run(command).returncode
-    _note_event(records, name, began, time.time())
+    note_event(records, name, began, time.time())
     return status
 
 
-def _note_event(records: Path, name: str, began: float, ended: float) -> None:
+def note_event(records: Path, name: str, began: float, ended: float) -> None:
     with open(records / "events.jsonl", "a") as file:
         print(json.dumps({"name": name, "began": began, "ended": ended}), file=file)
 
 
 def control(host: str, hosts: list[str], port: int, records: Path) -> None:
-    """Sends the other machines plain datagrams, small and then large, which no one reads. The clock says which step is due."""
-    others = [(socket.gethostbyname(other), port) for other in hosts if other != host]
-    targets = itertools.cycle(random.choices(others, k=10_000))
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        sender.bind((socket.gethostbyname(host), port))
+    """Sends the other machines plain datagrams, small and then large. The clock says which step is due."""
+    with _datagrams(host, hosts, port) as send:
         first = int(time.time() // CONTROL_STEP_S) + 1
         time.sleep(max(0, first * CONTROL_STEP_S - time.time()))
         # With a step to spare, machines that began a little apart still all make each step together once.
         for slot in range(first, first + len(CONTROL_STEPS) + 1):
-            (rate, size), began, sent = CONTROL_STEPS[slot % len(CONTROL_STEPS)], slot * CONTROL_STEP_S, 0
-            payload = os.urandom(size)
-            while (elapsed := time.time() - began) < CONTROL_STEP_S:
-                if sent < elapsed * rate:
-                    sender.sendto(payload, next(targets))
-                    sent += 1
-                else:
-                    time.sleep(0.0002 if rate else 0.01)
-            _note_event(records, f"control/{rate}/{size}", began, began + CONTROL_STEP_S)
+            (rate, size), began = CONTROL_STEPS[slot % len(CONTROL_STEPS)], slot * CONTROL_STEP_S
+            send(rate, size, began, CONTROL_STEP_S)
+            note_event(records, f"control/{rate}/{size}", began, began + CONTROL_STEP_S)
+
+
+@contextlib.contextmanager
+def _datagrams(host: str, hosts: list[str], port: int) -> Iterator[Callable[[int, int, float, float], None]]:
+    """Gives a function that sends the other machines datagrams, which no one reads."""
+    others = [(socket.gethostbyname(other), port) for other in hosts if other != host]
+    targets = itertools.cycle(random.choices(others, k=10_000))
+
+    def send(rate: int, size: int, began: float, seconds: float) -> None:
+        payload, sent = os.urandom(size), 0
+        while (elapsed := time.time() - began) < seconds:
+            if sent < elapsed * rate:
+                sender.sendto(payload, next(targets))
+                sent += 1
+            else:
+                time.sleep(0.0002 if rate else 0.01)
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.bind((socket.gethostbyname(host), port))
+        yield send

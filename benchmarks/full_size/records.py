@@ -38,6 +38,7 @@ class Machine:
     speed: float
     stolen: float
     sync_ms: float
+    round_trip_ms: float
 
     @functools.cached_property
     def samples(self) -> list[Json]:
@@ -90,16 +91,25 @@ class Usage:
                 levels[name].append(level)
             for name, time_us in sample["times_us"]:
                 self.times_ms[name].append(time_us / 1000)
-        self.gauges = {name: mean(seen) for name, seen in levels.items()}
+        # A line at the gate is listed only while someone is in it.
+        self.gauges = {name: sum(seen) / len(samples) if "/gate_waiting/" in name else mean(seen) for name, seen in levels.items()}
         self.is_router = any(name.startswith("thread/router/") for name in self.rates)
 
     def rate(self, name: str) -> float:
         return self.rates.get(name, 0)
 
-    def metric(self, name: str, process: str | None = None) -> float:
-        """A counter's rate or a gauge's mean, over all labels, for one process or summed over all."""
-        pairs = ((key.split("/"), value) for key, value in (self.rates | self.gauges).items() if key.startswith("metric/"))
-        return sum(value for parts, value in pairs if parts[2] == name and process in (None, parts[1]))
+    def metric(self, name: str, process: str | None = None, label: str | None = None) -> float:
+        """A counter's rate or a gauge's mean, summed over all processes and labels unless one is given."""
+        return sum(value for owner, labels, value in self._metrics[name] if process in (None, owner) and label in (None, *labels))
+
+    @functools.cached_property
+    def _metrics(self) -> dict[str, list[tuple[str, list[str], float]]]:
+        found = collections.defaultdict(list)
+        for key, value in (self.rates | self.gauges).items():
+            if key.startswith("metric/"):
+                _, process, name, *labels = key.split("/")
+                found[name].append((process, labels, value))
+        return found
 
     def cpu(self, *states: str) -> float:
         """The share of the machine's cores."""

@@ -16,6 +16,7 @@ FLOORS = {"move": (10, 3), "update": (4, 2), "read_by_key": (1, 0)}
 # The kernel's and the store's least work for a write and its read, in large batches, and the packets that those take.
 FLOOR_CPU_US, FLOOR_PACKETS = 73, 3.8
 MOVE_PHASES = ("queued", "reruns", "pallet", "stock", "rest", "commit")
+GATE_CAUSES = ("router", "network", "group", "document")
 HUBS = 3
 # The job gives this time to an operation that failed, or never started.
 FAILED_MS = 120_000
@@ -103,6 +104,7 @@ def _request_rows(hardware: Hardware) -> Iterator[Row]:
     yield "Snapshot of five groups", lambda step: _p50_p99(step.operation("stock_snapshot"))
     yield "Move, at the median router", lambda step: _p50_p99(step.usual_routers_move())
     yield "Move of the busiest item", _busiest_item
+    yield "↳ how many were done in a second", lambda step: step.done("busiest_txns")
     yield "Move of any other item", lambda step: _p50_p99(step.report["other_items"])
     for phase in MOVE_PHASES:
         yield _phase_row(phase)
@@ -228,6 +230,9 @@ def _sending_rows() -> Iterator[Row]:
     yield "For each write: requests; log entries; syncs", lambda step: [
         step.metric(name) / step.done() for name in ("node_requests", "entries_proposed", "log_syncs")
     ]
+    yield "MiB in a primary's store's files", lambda step: mean(
+        usage.metric("store_bytes", thread.process) / 2**20 for usage, thread in step.deciders
+    )
     yield "A node's disk: % busy; MB a second; ms for a log write", lambda step: (
         mean(disk(usage, "/busy") / 10 for usage in step.nodes),
         mean(disk(usage, "/bytes") / 1e6 for usage in step.nodes),
@@ -262,6 +267,13 @@ def _waiting_rows() -> Iterator[Row]:
         step.metric("overloaded"),
     )
     yield "A second: waits for a client; for a connection", lambda step: map(step.done, ("waited_for_client", "waited_for_connection"))
+    yield "The gate: % of operations that waited; their mean wait", lambda step: (
+        _ratio(100 * step.metric("gate_held"), step.done("ended")),
+        _ratio(step.metric("gate_held_seconds"), step.metric("gate_held")),
+    )
+    yield f"↳ in line for the {'; '.join(GATE_CAUSES)}", lambda step: [
+        step.in_line(cause) for cause in GATE_CAUSES
+    ]
     yield "Changes of primary; campaigns", lambda step: (count(step, "elections"), count(step, "campaigns"))
 
 
@@ -280,6 +292,35 @@ def steps_table(steps: list[Step]) -> str:
 
     head = ["Run", "Offered", "Done", "Moves done", "Routers that kept up", "Move", "At the median router", "Round trip"]
     return _markdown([*head, "Packets a write", "Requests a write", "Wounds a second"], map(row, steps))
+
+
+def recovery_table(steps: list[Step]) -> str:
+    """Begin a step at each fault, and at the end of each burst."""
+
+    def row(step: Step) -> list[Cell]:
+        worst = min(second["txns"] for second in step.timeline), max(second["txn_p99_ms"] for second in step.timeline)
+        about: list[Cell] = [step.run.name, step.offered, len(step.timeline), ", ".join(step.faults)]
+        return [*about, step.slowest_update_ms(), *worst, step.seconds_to_recover()]
+
+    head = ["Run", "Offered", "Seconds", "Faults", "Slowest update, at the median router", "Fewest moves in a second"]
+    return _markdown([*head, "Worst second's move p99", "Seconds until no backlog; until moves are as before"], map(row, steps))
+
+
+def lines_table(steps: list[Step]) -> str:
+    """For each step in which work waited at the gate for some group, the group with the longest line."""
+
+    def rows(step: Step) -> Iterator[list[Cell]]:
+        def line(primary: Thread) -> float:
+            return step.in_line(primary.process.rpartition("-")[0])
+
+        for usage, primary in sorted(step.deciders, key=lambda pair: -line(pair[1]))[:1]:
+            if line(primary) >= 1:
+                load: list[Cell] = [usage.metric("statements", primary.process), _percent(primary.running, primary.waiting)]
+                machine = [*_percent(usage.cpu("steal")), step.round_trip_ms(0.5, [usage])]
+                yield [step.run.name, step.offered, primary.process, line(primary), *load, *machine]
+
+    head = ["Run", "Offered", "Longest line's primary", "In line", "Statements", "Deciding: running; waiting", "% stolen", "Round trip"]
+    return _markdown(head, (row for step in steps for row in rows(step)))
 
 
 def control_table(control: dict[tuple[int, int], Window]) -> str:
@@ -361,5 +402,6 @@ def page(machines: list[Machine], network: Network, runs: list[Run], columns: li
         f"the median speed. Idle, a round trip takes {hardware.round_trip_ms:.2f} ms and a sync {hardware.sync_ms:.2f} ms. "
         f"A packet costs at least {hardware.packet_us:.0f} µs of processor time.\n"
     )
-    tables = [main_table(hardware, shown), steps_table(steps), control_table(control), *map(last_table, shown)]
+    tables = [main_table(hardware, shown), steps_table(steps), recovery_table(steps), lines_table(steps)]
+    tables += [control_table(control), *map(last_table, shown)]
     return "\n".join([about + forming(machines), *tables])

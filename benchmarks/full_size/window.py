@@ -12,6 +12,8 @@ from benchmarks.full_size.records import Json, Machine, Run, Thread, Usage, mean
 STEP_S_MIN = 8
 # A router keeps up if its generator's backlog is no more than the operations of so long.
 BACKLOG_S_MAX = 0.25
+# Moves are as before while their median is within this multiple of that in the run's first long step.
+SLOWDOWN_MAX = 1.5
 SERVERS = ("primary", "secondary", "catalog", "router")
 
 
@@ -67,6 +69,9 @@ class Window:
     def metric(self, name: str) -> float:
         return self.total(lambda usage: usage.metric(name))
 
+    def in_line(self, cause_or_group: str) -> float:
+        return sum(usage.metric("gate_waiting", label=cause_or_group) for usage in self.routers)
+
     def cores(self, *roles: str) -> float:
         """With no roles, those of every thread."""
         return self.total(lambda usage: sum(thread.running for thread in usage.threads if not roles or thread.role in roles))
@@ -89,7 +94,13 @@ class Step(Window):
         self.timeline: list[Json] = run.whole["timeline"][self.seconds]
         self.offered = run.whole["rate"] * self.report["multiple"]
         began = run.whole["started_unix_ms"] / 1000 + first
-        super().__init__(machines, network, began + 1, began + self.report["seconds"])
+        ended = began + self.report["seconds"]
+        super().__init__(machines, network, began + 1, ended)
+        events = (event for machine in machines for event in machine.events if began <= event["began"] < ended)
+        self.faults = [event["name"].removeprefix("fault/") for event in events if event["name"].startswith("fault/")]
+        # A run may leave some routers idle.
+        self.routers = [usage for usage in self.routers if usage.machine.host in run.parts]
+        self.usages = self.nodes + self.routers
 
     def done(self, kind: str = "writes") -> float:
         return mean(second[kind] for second in self.timeline)
@@ -102,6 +113,18 @@ class Step(Window):
         """The median over the generators of each percentile, which one stalled machine does not decide."""
         moves = [part["steps"][self.number]["operations"]["move"] for part in self.run.parts.values()]
         return {key: quantile((move[key] for move in moves), 0.5) for key in ("p50_ms", "p99_ms")}
+
+    def slowest_update_ms(self) -> float:
+        """The median over the generators. Each updates every group many times a second, so no group went longer without a write."""
+        updates = [part["steps"][self.number]["operations"].get("update") for part in self.run.parts.values()]
+        return quantile((max(map(int, update["histogram_us"])) / 1000 for update in updates if update), 0.5)
+
+    def seconds_to_recover(self) -> list[int]:
+        """From the step's start to the end of its last second with a backlog, and of its last with slow moves."""
+        first = next(step for step in self.run.whole["steps"] if step["seconds"] >= STEP_S_MIN)
+        behind = (second["backlog"] > BACKLOG_S_MAX * second["due"] for second in self.timeline)
+        slow = (second["txn_p50_ms"] > SLOWDOWN_MAX * first["operations"]["move"]["p50_ms"] for second in self.timeline)
+        return [max((number for number, is_bad in enumerate(seconds, 1) if is_bad), default=0) for seconds in (behind, slow)]
 
     def operation(self, name: str) -> Json:
         return self.report["operations"].get(name) or collections.defaultdict(lambda: float("nan"))
