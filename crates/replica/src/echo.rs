@@ -24,8 +24,9 @@ pub(crate) struct Echoes {
     excuse: Duration,
     excused_until: Instant,
     large_entries: LargeEntries,
-    /// How late its timers have run, and how much of each echo that explains while it is busy.
-    overdue: Recent,
+    sent_at: Instant,
+    /// How late it has been for its check-ins, and how much of a delay that explains while it is busy.
+    waits: Recent,
     own_turns: Duration,
 }
 
@@ -91,7 +92,8 @@ impl Echoes {
             excuse: Duration::ZERO,
             excused_until: Instant::default(),
             large_entries: LargeEntries::default(),
-            overdue: Recent::default(),
+            sent_at: Instant::default(),
+            waits: Recent::default(),
             own_turns: Duration::ZERO,
         }
     }
@@ -117,20 +119,30 @@ impl Echoes {
         if !excuse.is_zero() && overdue >= LONG_TURN {
             (self.excuse, self.excused_until) = (excuse, now + EXCUSED_FOR);
         }
-        self.overdue.push(overdue);
-        self.own_turns = excuse.min(TURNS_IN_ECHO * self.overdue.usual().unwrap_or(overdue));
+        self.own_turns = excuse.min(TURNS_IN_ECHO * self.waits.usual().unwrap_or_default());
         self.large_entries.review(now, committed);
         let is_late = self.is_late(now, LATE.max(now - self.due_at));
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
                 path.record(is_late, self.weight);
-                path.times.push(now - self.due_at);
+                path.times.push(now - self.sent_at);
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
         (self.round, self.due_at) = (self.round + 1, Instant(now.0.saturating_sub(overdue)));
+        self.sent_at = now;
         self.weight = ROUNDS_AT_ONCE_MAX.min((overdue + self.heartbeat).div_duration_f64(self.heartbeat) as u32);
         self.round
+    }
+
+    /// How long after this round's start it should ask to run again. That varies, since a machine that runs in bursts
+    /// falls into step with any fixed timer.
+    pub(crate) fn check_in_after(&self) -> Duration {
+        self.heartbeat / 3 - self.heartbeat / 64 * (self.round * 7 % 13) as u32
+    }
+
+    pub(crate) fn note_check_in(&mut self, lateness: Duration) {
+        self.waits.push(lateness);
     }
 
     pub(crate) fn handle_echo(&mut self, now: Instant, from: MemberId, round: u64) {
@@ -138,7 +150,7 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                let took = now - self.due_at;
+                let took = now - self.sent_at;
                 path.record(is_late, self.weight);
                 path.times.push(took);
                 path.distance = Some(path.distance.map_or(took, |least| least.min(took)));
@@ -146,10 +158,10 @@ impl Echoes {
         }
     }
 
-    /// How much longer than its distance the path to that peer usually takes, if that is known.
+    /// How much longer than its distance the path to that peer usually takes, with the wait for its own thread, if that is known.
     pub(crate) fn delay_to(&self, peer: MemberId) -> Option<Duration> {
         let path = self.paths.iter().find(|path| path.peer == peer && path.rounds_unheard <= ROUNDS_UNHEARD_MAX)?;
-        let delay = path.times.usual()?.saturating_sub(path.distance? + self.own_turns);
+        let delay = (self.waits.usual()? + path.times.usual()?).saturating_sub(path.distance? + self.own_turns);
         (self.due_at >= self.large_entries.excuse_until).then_some(delay)
     }
 

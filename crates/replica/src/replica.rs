@@ -260,12 +260,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         let check_in = self.check_in_due.take_if(|due| *due <= now);
+        if let Some(due) = check_in {
+            self.echoes.note_check_in(now - due);
+        }
         if now >= self.next_tick {
             let overdue = now - self.next_tick;
             self.excuse_own_stall(overdue);
             self.next_tick = now + self.config.heartbeat;
             self.tick(check_in.map_or(overdue, |due| now - due));
-            self.check_in_due = self.is_timing_echoes().then(|| now + self.config.heartbeat / 3);
+            self.check_in_due = self.is_timing_echoes().then(|| now + self.echoes.check_in_after());
         }
         if self.gate.is_open() {
             self.apply_committed();

@@ -136,6 +136,23 @@ fn long_turns_move_a_primary_only_if_they_are_not_its_own_work() {
     }
 }
 
+/// Some of these periods divide the heartbeat's, and each echo returns within the burst that asked for it.
+#[test]
+fn a_primary_that_runs_in_short_bursts_leaves() {
+    for period_ms in [25, 30, 37, 50] {
+        let mut group = steady_group(period_ms);
+        let [old, ..] = group.roles();
+        let has_asked = (0..6000 / period_ms).any(|_| {
+            for (is_paused, for_ms) in [(true, period_ms - 3), (false, 3)] {
+                group.members[old].paused = is_paused;
+                group.run(for_ms);
+            }
+            group.replica(old).poll_request_to_give_way()
+        });
+        assert!(has_asked, "a period of {period_ms} ms");
+    }
+}
+
 /// The first is about what sixty virtual machines showed at the peak.
 #[test]
 fn jitter_that_all_share_moves_no_primary_and_hides_no_slow_machine() {
