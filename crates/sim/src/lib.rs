@@ -46,6 +46,8 @@ mod history;
 mod key_zones;
 #[cfg(test)]
 mod losses;
+#[cfg(test)]
+mod many_groups;
 mod model;
 mod network;
 mod patience;

@@ -95,7 +95,7 @@ impl World {
             }
             Ok(())
         });
-        self.finish(&[operator], seconds(10), "forming the cluster")
+        self.finish(&[operator], seconds(10) * groups.div_ceil(60).max(1), "forming the cluster")
     }
 
     /// Of the group's founders.
@@ -104,7 +104,8 @@ impl World {
     }
 
     pub(super) fn address(group: GroupId, member: usize) -> String {
-        format!("127.0.{}.{member}:7000", group.0 as u8)
+        let number = if group == GroupId::CATALOG { 255 } else { group.0 + u32::from(group.0 >= 255) };
+        format!("127.{}.{}.{member}:7000", number / 256, number % 256)
     }
 
     pub(super) fn resume_client(&mut self, client: ClientId, wait: u64, reply: Option<Bytes>) -> Result<(), Violation> {
