@@ -136,6 +136,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Keeping the lead through a long turn](long-turns.md) | 2027-01-09 | current |
 | [Nodes that elect under an outdated membership](outdated-memberships.md) | 2027-01-09 | current |
 | [Data nodes keep the catalog's membership for new routers](witnesses-of-the-catalog.md) | 2027-01-10 | current |
+| [Leaving a machine that is only a little slow](slow-machines.md) | 2027-01-10 | current |
 | [Telling a restored machine by the uptime that it has lost](lost-uptime.md) | 2027-01-10 | current |
 
 ## Routers

@@ -63,6 +63,8 @@ On six groups of virtual machines under the main job, one machine's disk was hel
 that had taken 13 s. Its two primaries had gone within 3 s, and it was given none meanwhile. Only the replica's tests show that it is
 offered them again afterwards.
 
+Lateness of under 50 ms has [a later rule](slow-machines.md).
+
 **Not noticed:** a link that is slow, and not cut, between a primary and the routers alone.
 
 ## A blind spot in the simulator

@@ -43,9 +43,18 @@ So on hosts that crowded, sixty groups would see a handover every two seconds. W
 ## What it gains
 
 These are a move's p99 in ms: as usual, in the ten seconds after the fault, and after those. Each is one run on six groups, with even items. The target is 1.5 times the usual.
-The simulator's are from `sim/src/slow_machine.rs`, and the processes' from `benchmarks/slow_machine.py`, at 600 writes a second on eight cores that were kept for it.
+The simulator's are from `sim/src/slow_machine.rs`, and the processes' from `benchmarks/slow_machine.py`, at 600 writes a second on eight cores.
 
-RESULTS
+| The machine | Where | Before | After |
+|---|---|--:|--:|
+| Has 20 ms added to its round trips | The simulator | 18; 175; 180 | 19; 161; **19** |
+| | Processes | 5.0; 228; 162 | 13; 188; **15** |
+| Runs for 2 ms in every 20 | The simulator | 18; 101; 99 | 19; 99; **22** |
+| | Processes | 9.3; 59; 72 | 97; 737; 149 |
+
+The primary left after three or four seconds each time. In the simulator, the earlier runs had more clients and longer samples. With processes they were of a release build, and the later ones of a development build; the first of those lacked the varying check-in.
+**The last cell is 1.53 times the usual, and shows only that the primary left:** builds were sharing those cores by then. Under the same load, the delay gave 196, 307 and 145.
+A machine that runs for 10 ms in every 100 was already left, and gave 18, 192 and 19 both ways. None of this has been run on sixty machines.
 
 ## What failed
 

@@ -13,6 +13,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [The new commit path, workers and the direct log, against the last release](after-reservations-anchors-and-workers.md) | 2027-01-08 | record |
 | [A thousand streams that catch up together](streams-that-catch-up-together.md) | 2027-01-09 | record |
 | [Release builds side by side: the baseline, the last release, today's and MongoDB](release-builds-side-by-side.md) | 2027-01-09 | record |
+| [One router among three hundred groups](three-hundred-groups.md) | 2027-01-10 | record |
 | [The gate, shared links and riders together, beside 35824320](gate-links-and-riders-together.md) | 2027-01-10 | record |
 | [The slice's baseline: 6f5f76c9 beside 7d2594bc](slice-baseline.md) | 2027-01-10 | record |
 | [The targets, and where each stands](targets.md) | 2027-01-10 | current |

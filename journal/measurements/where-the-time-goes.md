@@ -85,7 +85,7 @@ Within a factor of two, these machines would do over 300,000 writes a second, an
    What grows with the queue is about 7%, led by `review_waiters` and `Transactions::overlapping`.
 3. **Packets.** The tunnel costs more than Waybill does. A machine's round trip doubles at about 12,000 packets a second each way, which leaves seven of routers' packets for each write, and they send 13 to 16.
 4. **Routers on slow machines.** One that loses a quarter of its time cannot do 3,500 writes a second. Each generator has only its own router, so that one decides the p99; a driver that knew them all could avoid it. Their threads are 41% in the kernel.
-5. **The busiest item passes 14 to 23 moves a second,** of 189. It kept up with 20, and fell behind at 47. A hub was slow in both runs, so that is a floor. The older build's collapsed at 95.
+5. **The busiest item passes 14 to 23 moves a second,** of 189. It kept up with 20, and fell behind at 47. A hub was slow in both runs, so that is a floor. The older build's collapsed at 95, [where its own router's round trip was 29 ms](../decisions/what-a-hold-is-made-of.md#the-collapse-at-full-size-was-a-cap).
 6. **Rounds that wait for the slowest of several groups.** At a tenth of the peak a move takes three times its limit, and over half of it is the commit, since one round trip in a hundred takes 38 ms.
 7. **A claim doubles a write,** at every load: 8 to 16 ms, and 21 to 44. A read by key takes as long as a replicated write.
 
