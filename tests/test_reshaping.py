@@ -10,6 +10,7 @@ from collections import Counter
 import pytest
 from harness import WAYBILL, Cluster, eventually, fails, ids, locate, shard, status, transaction_id
 from pymongo import MongoClient
+from pymongo.errors import OperationFailure
 
 pytestmark = pytest.mark.waybill_only
 
@@ -93,6 +94,33 @@ def test_a_cluster_grows_and_shrinks():
         assert {process.get("group") for process in cluster.processes()} == {"g2", "catalog", None}
         check()
         db.dropped.insert_one({})
+
+
+def test_the_balancer_begins_moves_only_in_its_active_window():
+    with Cluster.running(groups=2) as cluster, MongoClient(cluster.uri) as client:
+
+        def change(update):
+            client.config.settings.update_one({"_id": "balancer"}, update, upsert=True)
+
+        def hours_from_now(start, stop):
+            return {name: time.strftime("%H:%M", time.gmtime(time.time() + 3600 * hours)) for name, hours in (("start", start), ("stop", stop))}
+
+        for refused in ("at night", {"start": "9:00"}, {"start": "9:00", "stop": "25:00"}, {"start": "9:00", "stop": "09:00"}):
+            with pytest.raises(OperationFailure, match="activeWindow takes"):
+                change({"$set": {"activeWindow": refused}})
+        shard(client.freight.log).insert_many({"_id": key} for key in range(100))
+        change({"$set": {"activeWindow": (closed := hours_from_now(1, -1))}})
+        assert client.config.settings.find_one({"_id": "balancer"})["activeWindow"] == closed
+        assert "activeWindow" in client.admin.command("removeShard", "g1")["note"]
+        time.sleep(3)
+        status = client.admin.command("balancerStatus")
+        assert (status["activeWindow"], status["inBalancerRound"], status["moves"]) == (closed, False, [])
+        assert client.config.chunks.find_one({"shard": "g1"})
+
+        change({"$set": {"activeWindow": hours_from_now(-1, 1)}})
+        eventually(lambda: not client.config.chunks.find_one({"shard": "g1"}), "the group has been drained")
+        change({"$unset": {"activeWindow": True}})
+        assert "activeWindow" not in client.config.settings.find_one({"_id": "balancer"})
 
 
 def test_ranges_split_as_they_grow_and_draining_can_be_stopped():

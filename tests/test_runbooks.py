@@ -246,6 +246,7 @@ def test_an_interrupted_repair_goes_on_where_it_stopped(own, tmp_path):
 def test_the_runbook_for_a_new_cluster_brings_back_everything_and_the_balancers_settings(own, tmp_path):
     cluster, client = own
     client.admin.command("configureBalancer", chunkSize=7)
+    client.config.settings.update_one({"_id": "balancer"}, {"$set": {"activeWindow": {"start": "0:00", "stop": "23:59"}}})
     shard(client.shop.invoices).insert_many({"_id": id} for id in range(20))
     client.shop.command("createUser", "ada", pwd="secret", roles=["read"])
     follow(commands_under("Backups"), cluster, tmp_path)

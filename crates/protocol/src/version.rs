@@ -22,6 +22,10 @@ impl VersionGate {
     pub const CHANNELS: Self = Self(32);
     /// A primary may ask its secondaries how late their echoes to each other are.
     pub const DELAYS: Self = Self(32);
+    /// A primary tells a member that resyncs whether its commits are slower than usual.
+    pub const STRAIN_REPORTS: Self = Self(32);
+    /// The balancer's settings may have the hours in which it begins moves.
+    pub const ACTIVE_WINDOWS: Self = Self(32);
     /// The catalog counts the routers that have stopped one after another.
     pub const DRAIN_COUNTS: Self = Self(32);
     /// Data nodes keep the catalog's latest membership, and give it to routers.

@@ -39,11 +39,14 @@ pub(super) struct Manifest {
     pub(super) balancer: Option<Balancer>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Balancer {
     pub(super) stopped: bool,
     pub(super) range_mib: i32,
+    /// When it starts and stops.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) active_window: Option<[String; 2]>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -190,7 +190,10 @@ fn each_reply(
 pub(super) fn read_balancer(client: &mut Client) -> Result<Balancer> {
     let settings = client.all("config", &rawdoc! {"find": "settings"})?;
     let setting = |id| settings.iter().find(|it| it.get_str("_id").ok() == Some(id)).context("a malformed reply");
+    let window = setting("balancer")?.get_document("activeWindow").ok();
+    let time = |name| window?.get_str(name).ok().map(str::to_owned);
     Ok(Balancer {
+        active_window: time("start").zip(time("stop")).map(Into::into),
         stopped: setting("balancer")?.get_bool("stopped")?,
         range_mib: setting("chunksize")?.get_i32("value")?,
     })

@@ -8,11 +8,12 @@ use std::time::Duration;
 use bson::{RawBson, rawdoc};
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection, ZoneHeirs};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{GroupId, request};
+use waybill_protocol::{GroupId, Timestamp, request};
 
 use super::Balancer;
 use super::census::Census;
 use super::progress::time_to_move;
+use crate::ddl::BalancerSettings;
 use crate::error::{Cause, Result, is_outage};
 use crate::operation::Operation;
 use crate::routing::Bookmark;
@@ -76,12 +77,16 @@ impl Census {
     fn obstacle_to_removing(
         &self,
         group: GroupId,
-        balancer_is_stopped: bool,
+        settings: &BalancerSettings,
+        wall: Timestamp,
         failure: Option<String>,
     ) -> Option<String> {
         let mut held = self.entries.iter().filter(|entry| entry.layout.groups().contains(&group)).peekable();
-        if held.peek().is_some() && balancer_is_stopped {
+        if held.peek().is_some() && settings.stopped {
             return Some("the balancer is stopped, so nothing will move until balancerStart".into());
+        }
+        if held.peek().is_some() && !settings.may_begin_moves(wall) {
+            return Some("no move will begin until the balancer's activeWindow opens, or is unset".into());
         }
         let mut members = self.groups.iter().filter(|other| !other.joining && other.standing != Standing::Removed);
         if let Some(silent) = members.find(|other| !self.holdings.has_answered(other.id)) {
@@ -177,7 +182,12 @@ impl Balancer {
             unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
             bytes,
             time_left: time_to_move(bytes, census.holdings.steady_pace(Some(group))),
-            obstacle: census.obstacle_to_removing(group, settings.stopped, self.failure_to_remove(group).await?),
+            obstacle: census.obstacle_to_removing(
+                group,
+                &settings,
+                self.now().wall,
+                self.failure_to_remove(group).await?,
+            ),
         })
     }
 

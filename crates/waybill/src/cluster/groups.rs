@@ -106,6 +106,11 @@ fn report_balance(status: &Document) -> anyhow::Result<bool> {
     }
     ensure!(status.get_str("mode")? != "off", "the balancer is stopped; send balancerStart to let it move data");
     let moves = status.get_array("moves")?.len();
+    let is_outside_window = status.contains_key("activeWindow") && !status.get_bool("inBalancerRound")?;
+    ensure!(
+        moves > 0 || !is_outside_window,
+        "the balancer moves data only in its activeWindow; wait for that, or unset it"
+    );
     eprintln!("{} to move, in {moves} moves now{}", mebibytes(status.get("bytesToMove")), estimate(status));
     Ok(false)
 }

@@ -19,7 +19,7 @@ use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 
 /// The arguments whose values are recorded. Of any other there is only the name.
-const SHOWN: &str = "acceptDataLoss authenticationRestrictions chunkSize dropTarget enableBalancing expireAfterSeconds \
+const SHOWN: &str = "acceptDataLoss activeWindow authenticationRestrictions chunkSize dropTarget enableBalancing expireAfterSeconds \
     global group hidden index key name op privileges roles stopped to toShard undo unique validationAction validationLevel viewOn";
 /// Every command may have these, and the ones that begin with `$`.
 const GENERIC: &str = "apiDeprecationErrors apiStrict apiVersion lsid maxTimeMS readConcern writeConcern";

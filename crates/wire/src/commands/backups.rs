@@ -291,11 +291,12 @@ pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut
     operation.set_outcomes_unknown(false, backup).await
 }
 
-/// `{restoreBalancer: 1, stopped, chunkSize}` applies a backup's settings of the balancer.
+/// `{restoreBalancer: 1, stopped, chunkSize, activeWindow}` applies a backup's settings of the balancer.
 pub(super) async fn restore_balancer(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (stopped, range_mib) = (call.arguments.flag("stopped")?, call.arguments.required("chunkSize")?);
+    let window = call.arguments.optional("activeWindow")?.map(waybill_router::ActiveWindow::parse).transpose()?;
     call.finish_arguments()?;
-    operation.restore_balancer(stopped, range_mib).await
+    operation.restore_balancer(stopped, range_mib, window).await
 }
 
 /// `{listLosses: "g1"}` gives a cursor over what that group owned of each collection, each time that it was lost.

@@ -6,7 +6,7 @@ use bson::{RawBsonRef, RawDocument, doc};
 use waybill_catalog::{Action, GroupEntry};
 use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{MoveProgress, Operation, RemovalState, Result};
+use waybill_router::{ActiveWindow, BalancerChange, MoveProgress, Operation, RemovalState, Result};
 
 use super::key_zones::write_misplaced;
 use crate::audit::{Category, Change};
@@ -47,26 +47,54 @@ pub(super) async fn update_settings(
     call.require(|user| user.may_on_cluster(Action::ManageCluster))?;
     call.arguments.ignore::<bool>(&["ordered"])?;
     call.finish_arguments()?;
-    let (mut range_mib, mut stopped) = (None, None);
+    let (mut wanted, mut details) = (BalancerChange::default(), doc! {});
     for statement in updates.iter().map(|statement| trusted(statement)) {
         let (filter, update) = (statement.get_document("q").map_err(Error::from)?, document(statement, "u"));
-        let fields = update.and_then(|update| document(update, "$set")).or(update);
-        for (name, value) in fields.into_iter().flatten().flatten() {
-            match (filter.get_str("_id").unwrap_or_default(), name.as_str()) {
-                (_, "_id") => {}
-                ("chunksize", "value") => range_mib = Some(number(value)?),
-                ("balancer", "stopped") => {
-                    stopped = Some(value.as_bool().map_or_else(|| number(value).map(|it| it != 0), Ok)?);
+        let setting = filter.get_str("_id").unwrap_or_default();
+        for (name, value) in update.into_iter().flatten().flatten() {
+            match (name.as_str(), value.as_document()) {
+                (operator @ ("$set" | "$unset"), Some(fields)) => {
+                    for (name, value) in fields.into_iter().flatten() {
+                        take_setting(&mut wanted, setting, name.as_str(), (operator == "$set").then_some(value))?;
+                    }
                 }
-                (setting, name) => return Err(Error::unsupported(format_args!("the setting {setting}.{name}")).into()),
+                (name, _) => take_setting(&mut wanted, setting, name, Some(value))?,
             }
         }
     }
-    let mut details = range_mib.map_or(doc! {}, |mib| doc! { "chunkSize": mib });
-    details.extend(stopped.map_or(doc! {}, |stopped| doc! { "stopped": stopped }));
+    details.extend(wanted.range_mib.map_or(doc! {}, |mib| doc! { "chunkSize": mib }));
+    details.extend(wanted.stopped.map_or(doc! {}, |stopped| doc! { "stopped": stopped }));
+    if let Some(window) = wanted.active_window {
+        details.insert("activeWindow", window.and_then(|window| bson::Document::try_from(window.to_document()).ok()));
+    }
     let change = Change::found(Category::Cluster, call, details);
-    change.around(Box::pin(operation.update_balancer(stopped, range_mib))).await?;
+    change.around(Box::pin(operation.update_balancer(wanted))).await?;
     call.reply.count("n", updates.len() as u64).count("nModified", updates.len() as u64);
+    Ok(())
+}
+
+/// With no `value`, the setting is being unset.
+fn take_setting(
+    wanted: &mut BalancerChange,
+    setting: &str,
+    name: &str,
+    value: Option<RawBsonRef>,
+) -> Result<(), Error> {
+    match (setting, name, value) {
+        (_, "_id", _) => {}
+        ("chunksize", "value", Some(value)) => wanted.range_mib = Some(number(value)?),
+        ("balancer", "stopped", Some(value)) => {
+            wanted.stopped = Some(value.as_bool().map_or_else(|| number(value).map(|it| it != 0), Ok)?);
+        }
+        ("balancer", "activeWindow", None) => wanted.active_window = Some(None),
+        ("balancer", "activeWindow", Some(RawBsonRef::Document(window))) => {
+            wanted.active_window = Some(Some(ActiveWindow::parse(window)?));
+        }
+        ("balancer", "activeWindow", Some(_)) => {
+            return Err(Error::new(Code::TypeMismatch, "activeWindow takes a document with start and stop"));
+        }
+        _ => return Err(Error::unsupported(format_args!("that change to the setting {setting}.{name}"))),
+    }
     Ok(())
 }
 
@@ -83,11 +111,14 @@ fn document<'a>(parent: &'a RawDocument, name: &str) -> Option<&'a RawDocument> 
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
     let status = operation.balancer_status().await?;
-    let is_running = !status.settings.stopped && !status.uneven.is_empty();
+    let is_running = status.is_active && !status.uneven.is_empty();
     call.reply.string("mode", if status.settings.stopped { "off" } else { "full" });
     call.reply.boolean("inBalancerRound", is_running).count("chunkSize", status.settings.range_mib.into());
     if let Some(zone) = &status.settings.primary_zone {
         call.reply.string("preferredZone", zone);
+    }
+    if let Some(window) = status.settings.active_window {
+        call.reply.document("activeWindow", window.to_document().as_bytes());
     }
     call.reply.boolean("balanced", status.uneven.is_empty());
     call.reply.count("bytesToMove", status.uneven.iter().map(|(_, bytes)| bytes).sum());

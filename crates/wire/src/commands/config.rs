@@ -53,9 +53,12 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
             vec![rawdoc! { "_id": 1, "clusterId": operation.cluster_id()? }]
         }
         "config.settings" => {
-            let BalancerSettings { stopped, range_mib, .. } = operation.balancer_settings().await?;
+            let BalancerSettings { stopped, range_mib, active_window, .. } = operation.balancer_settings().await?;
+            let mut balancer =
+                rawdoc! { "_id": "balancer", "mode": if stopped { "off" } else { "full" }, "stopped": stopped };
+            active_window.iter().for_each(|window| balancer.append(bson::cstr!("activeWindow"), window.to_document()));
             vec![
-                rawdoc! { "_id": "balancer", "mode": if stopped { "off" } else { "full" }, "stopped": stopped },
+                balancer,
                 rawdoc! { "_id": "autosplit", "enabled": !stopped },
                 rawdoc! { "_id": "chunksize", "value": range_mib as i32 },
             ]

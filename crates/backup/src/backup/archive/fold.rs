@@ -91,7 +91,7 @@ pub(in crate::backup) fn fold(
     let (outcomes, sum) = file.finish()?;
     sums.0.insert(OUTCOMES.to_owned(), sum);
 
-    let balancer = point.last_early.balancer;
+    let balancer = point.last_early.balancer.clone();
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
     sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
     Ok((sums, inventory))

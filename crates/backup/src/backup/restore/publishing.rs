@@ -57,8 +57,12 @@ impl<'a> Publishing<'a> {
         let marker = self.loaded.marker();
         self.client
             .only_while(STAGING, vec![marker.name.clone()], |client| reopen_all_but(client, &BTreeSet::new()))?;
-        if let Some(Balancer { stopped, range_mib }) = manifest.balancer {
-            self.client.change(ADMIN, &rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib})?;
+        if let Some(Balancer { stopped, range_mib, active_window }) = manifest.balancer.clone() {
+            let mut command = rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib};
+            if let Some([start, stop]) = active_window {
+                command.append(bson::cstr!("activeWindow"), rawdoc! {"start": start, "stop": stop});
+            }
+            self.client.change(ADMIN, &command)?;
         }
         let own_roles = restore_roles(self.client, &plain(&manifest.roles), args.replace_users)?;
         let own_account = restore_users(self.client, plain(&manifest.users), args.replace_users)?;
