@@ -28,8 +28,10 @@ pub struct ReplicaConfig {
     /// The format that its directory is marked with, and that each peer has been told to require.
     pub required_format: u32,
 
-    /// The most log that is kept for a member that is away. One that falls further behind resyncs.
+    /// The log that is kept for a member that is away. One that falls further behind resyncs.
     pub log_retention_bytes: u64,
+    /// Up to this much more is kept for an hour, as the disk allows; see `retention`.
+    pub log_extension_bytes: u64,
     /// Recent entries kept in memory for backups that lag. Older ones are read from the log's files.
     pub entry_cache_bytes: usize,
     /// With less free space than this, the group refuses new client writes, and with half of it new votes.
@@ -41,6 +43,7 @@ pub struct ReplicaConfig {
     /// A commit needs only one backup, so the other is sent its entries this often, and syncs them together.
     pub second_backup_delay: Duration,
 
+    /// The most; see `strain`.
     pub resync_bytes_per_second: u64,
     pub resync_chunk_bytes: usize,
 }
@@ -67,12 +70,13 @@ impl ReplicaConfig {
             bootstrap: false,
             required_format: OLDEST_FORMAT,
             log_retention_bytes: 1024 * MIB,
+            log_extension_bytes: 0,
             entry_cache_bytes: 4 << 20,
             disk_reserve_bytes: 256 * MIB,
             heartbeat: Duration::from_millis(150),
             election_timeout: Duration::from_millis(1000),
             second_backup_delay: Duration::from_millis(10),
-            resync_bytes_per_second: 64 * MIB,
+            resync_bytes_per_second: 1024 * MIB,
             resync_chunk_bytes: 256 << 10,
         }
     }

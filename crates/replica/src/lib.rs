@@ -42,6 +42,7 @@ mod room;
 mod rot;
 mod silence;
 mod status;
+mod strain;
 mod sync;
 
 pub use config::ReplicaConfig;

@@ -64,7 +64,7 @@ impl PeerMessage {
     pub fn large_fields(&self) -> Vec<&Bytes> {
         let mut fields = match &self.body {
             Body::Append(append) => append.entries.iter().map(|(_, entry)| entry).collect(),
-            Body::Relay { message, .. } => vec![message],
+            Body::Relay { message: bytes, .. } | Body::Chunk { bytes: Some(bytes), .. } => vec![bytes],
             _ => Vec::new(),
         };
         fields.retain(|field| field.len() >= waybill_protocol::LARGE_MESSAGE_BYTES);
@@ -213,6 +213,10 @@ pub(crate) enum Body {
     RequestDelay,
     /// The least that the sender has to any peer but the addressee. See `delays`.
     Delay(Duration),
+    /// Whether the primary's commits have been slower than usual since its last heartbeat; see `strain`.
+    Strain {
+        is_strained: bool,
+    },
 }
 
 impl Body {

@@ -66,8 +66,9 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) delays: Delays,
     pub(crate) processor: Processor,
     pub(crate) following: Following,
-    /// The most that every member has been known to hold, under any primary. It is only for reports, since disks can go back.
+    /// The most that every member has been known to hold, under any primary. No answer rests on it, since disks can go back.
     pub(crate) last_level: Option<waybill_protocol::LogIndex>,
+    pub(crate) last_level_rose_at: Instant,
     pub(crate) leading: Option<Leading>,
     pub(crate) confirmations: Confirmations,
     pub(crate) handover: Handover,
@@ -137,6 +138,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             processor: Processor::default(),
             following: Following::default(),
             last_level: None,
+            last_level_rose_at: now,
             leading: None,
             confirmations: Confirmations::default(),
             handover: Handover::default(),
@@ -246,6 +248,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.handle_assurance_request(from, nonce, term, at_least)
             }
             Body::Assurance { nonce } => self.handle_assurance(from, nonce),
+            Body::Strain { is_strained } => self.resync.hear_verdict(now, is_strained),
         }
         if is_from_member {
             self.silence.hear(now, from, self.raft.leader_id == from.0);
@@ -259,6 +262,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.fatal.is_some() {
             return;
         }
+        let committed = self.majority_committed();
+        self.leading.iter_mut().for_each(|leading| leading.commit_times.note_committed(now, committed));
         let check_in = self.check_in_due.take_if(|due| *due <= now);
         if let Some(due) = check_in {
             self.echoes.note_check_in(now - due);
@@ -293,6 +298,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.compare_delays();
             self.tend_size();
             self.tend_handover();
+            self.report_strain();
             self.tend_resync();
             self.tend_donation();
             self.guard_against_rot();
@@ -363,6 +369,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Takes the settings that may change while it runs.
     pub fn tune(&mut self, config: &ReplicaConfig) {
         self.config.log_retention_bytes = config.log_retention_bytes;
+        self.config.log_extension_bytes = config.log_extension_bytes;
         self.config.disk_reserve_bytes = config.disk_reserve_bytes;
         self.config.resync_bytes_per_second = config.resync_bytes_per_second;
     }

@@ -1,6 +1,6 @@
 //! Copying another member's store, when the log cannot bring this one up to date.
 //!
-//! The member in need does the driving: it picks a donor, sets the pace, and asks the others to keep the log from the
+//! The member in need does the driving: it picks a donor, keeps the pace, and asks the others to keep the log from the
 //! checkpoint on. Its own log, term and vote are untouched until the copy is installed, so it keeps its promises
 //! throughout.
 //!
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_protocol::{Instant, LogIndex, MemberId, Term};
+use waybill_protocol::{Instant, LogIndex, MemberId, Term, YieldingPace};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
 use crate::given_up::Parting;
@@ -42,6 +42,7 @@ struct Copy {
     /// The next chunk to ask for; past the last file once all have been.
     next: ChunkId,
     outstanding: BTreeMap<ChunkId, Fetch>,
+    pace: YieldingPace,
     /// The throttle: nothing more is asked for until then.
     paid_until: Instant,
     /// When it last asked for a chunk that has since come. Any that it asked for sooner has been lost.
@@ -60,6 +61,8 @@ struct Fetch {
     sent_at: Instant,
 }
 
+/// A group of three can spare no other disk until the copy ends, so it never slows beyond this.
+const ASSURED_BYTES_PER_SECOND: u64 = 64 << 20;
 const WINDOW_CHUNKS: usize = 8;
 /// Checking a staged chunk costs both sides a read, and no more.
 const CHECK_DISCOUNT: u32 = 8;
@@ -87,6 +90,12 @@ impl Resync {
         let source = self.source.as_mut().filter(|source| source.donor == member)?;
         source.heard_at = now;
         Some(source)
+    }
+
+    pub(crate) fn hear_verdict(&mut self, now: Instant, is_strained: bool) {
+        if let Some((_, copy)) = self.copy_mut() {
+            copy.pace.hear_verdict(now, is_strained);
+        }
     }
 
     fn give_up_donor(&mut self) {
@@ -230,6 +239,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 offer,
                 next,
                 outstanding: BTreeMap::new(),
+                pace: YieldingPace::new(self.now, ASSURED_BYTES_PER_SECOND),
                 paid_until: self.now,
                 answered_through: self.now,
                 patience: self.config.election_timeout.mul_f64(RESEND),
@@ -244,7 +254,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The throttle is for the sake of live traffic, and a group that is waiting for this copy has none.
     fn resync_rate(&self) -> u64 {
         let serving = self.primary().is_some() && self.following.heartbeat.is_some_and(|heartbeat| !heartbeat.starved);
-        if serving { self.config.resync_bytes_per_second } else { u64::MAX }
+        let copy = self.resync.source.as_ref().and_then(|source| source.copy.as_ref()).filter(|_| serving);
+        copy.map_or(u64::MAX, |copy| copy.pace.bytes_per_second(self.config.resync_bytes_per_second))
     }
 
     pub(crate) fn fetch_chunks(&mut self) {
@@ -301,6 +312,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         copy.outstanding.remove(&chunk);
         copy.done_bytes += u64::from(length);
+        copy.pace.note_copied(length.into());
         self.room.is_lacking &= !is_new;
     }
 

@@ -3,8 +3,9 @@
 //! Invariant: no entry is dropped until the store would hold it after a power loss.
 //!
 //! Beyond that, the log is kept for other members: little while all are level, up to the configured retention for one
-//! that is away, and more for one that is resyncing, or a slow copy would never finish. All that is beyond the retention
-//! goes well before this member's own disk would make the group refuse writes.
+//! that is away, and more for one that is resyncing, or a slow copy would never finish. An *extension* spares a member
+//! that is back within the hour a resync. All that is beyond the retention goes well before this member's own disk would
+//! make the group refuse writes.
 
 use std::time::Duration;
 
@@ -21,6 +22,12 @@ const GRACE_BYTES: u64 = 256 << 20;
 const UNFLUSHED_BYTES_MAX: u64 = 256 << 20;
 /// Long enough to outlast the installing of a checkpoint, or a restart.
 const PIN_LIFE: Duration = Duration::from_secs(30);
+/// For how long the log is extended for a member that takes no entries.
+const ABSENCE_MAX: Duration = Duration::from_secs(60 * 60);
+/// An extension takes at most one part in this many of the space that would be free without it.
+const EXTENSION_PARTS: u64 = 2;
+/// The log's next sync waits while files are removed, so an extension goes by this much at each tick.
+const RELEASE_BYTES: u64 = 64 << 20;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_pin(&mut self, from: MemberId, index: Option<LogIndex>) {
@@ -45,11 +52,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let answering = backups.filter(|backup| has_room && backup.is_responsive() && !backup.health.out_of_reach);
         let answering = answering.map(|backup| self.matched(backup.member)).fold(limit, Ord::min);
         let base = self.log().base();
+        let (extension, extended) = (self.extension_bytes(), self.log().bytes().saturating_sub(retention));
+        let is_releasing = has_room && self.config.log_extension_bytes > 0 && extended > GRACE_BYTES;
+        let least = if is_releasing { self.log().bytes() - RELEASE_BYTES } else { 0 };
         for (limit, kept_bytes) in [
             (limit.min(self.replicated()), retention.min(LEVEL_BYTES)),
-            (answering, retention),
-            (limit, retention.saturating_add(GRACE_BYTES)),
+            (answering, retention + extension),
+            (limit, retention + extension.max(GRACE_BYTES)),
         ] {
+            let kept_bytes = kept_bytes.max(least);
             while self.log().bytes() > kept_bytes && self.log_mut().drop_segment(limit) {}
         }
         if let Some(index) = damaged {
@@ -62,6 +73,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let requested = self.store.request_flush();
             self.check(requested);
         }
+    }
+
+    /// Nothing, once the log no longer reaches the member that is furthest behind.
+    fn extension_bytes(&self) -> u64 {
+        let is_awaited = self.last_level.is_some_and(|level| level >= self.log().base().index)
+            && self.now - self.last_level_rose_at < ABSENCE_MAX;
+        let spare = self.free_bytes().unwrap_or(0).saturating_sub(self.config.disk_reserve_bytes.saturating_mul(2));
+        let extended = self.log().bytes().saturating_sub(self.config.log_retention_bytes);
+        let allowed = (spare.saturating_add(extended) / EXTENSION_PARTS).min(self.config.log_extension_bytes);
+        if is_awaited && spare > 0 { allowed } else { 0 }
     }
 
     /// The store has the entries that cannot be read, so the log does without them. A backup that needs them resyncs.

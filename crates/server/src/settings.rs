@@ -99,11 +99,11 @@ impl Default for Settings {
         Self {
             cache_mib: 1024,
             history_s: 300,
-            log_retention_mib: 1024,
+            log_retention_mib: 0,
             log_writes: LogWrites::Direct,
             disk_reserve_mib: 256,
-            resync_mib_per_s: 64,
-            move_mib_per_s: 64,
+            resync_mib_per_s: 1024,
+            move_mib_per_s: 256,
             election_timeout_ms: 1000,
             worker_threads: (cores / 2).min(8),
             workers_from_percent: 85,
@@ -153,11 +153,11 @@ A setting. No setting can cost a right answer. Repeat the flag for more than one
 
 cache_mib            a node's memory for caching its store [1024; `cluster up` shares out the machine]
 history_s            how long old versions stay readable, and a backup can go without a router [300]
-log_retention_mib    log kept for a member that is away, before it must resync [1024; likewise]
+log_retention_mib    log kept for a member that is away, before it must resync; 0 for an hour's, from 1 to 32 GiB as the disk allows [0; `cluster up` shares out 8 GiB]
 log_writes           direct, on io_uring where the system allows it; or buffered, by a thread. Both sync [direct]
 disk_reserve_mib     free space below which a group refuses writes [256]
-resync_mib_per_s     the pace of copying a store to another member [64]
-move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [64]
+resync_mib_per_s     the top pace of copying a store to another member; it slows, down to 64, while that delays commits [1024]
+move_mib_per_s       the top pace of moving ranges into or out of a group that has traffic; likewise, down to 32 [256]
 election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
@@ -280,7 +280,7 @@ test_commands        allow fail points; never in production [false]";
         let ranges = [
             ("cache_mib", settings.cache_mib, 1..=1 << 24),
             ("history_s", settings.history_s, 5..=86_400),
-            ("log_retention_mib", settings.log_retention_mib, 1..=1 << 24),
+            ("log_retention_mib", settings.log_retention_mib, 0..=1 << 24),
             ("disk_reserve_mib", settings.disk_reserve_mib, 0..=1 << 24),
             ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),
             ("move_mib_per_s", settings.move_mib_per_s, 1..=1 << 24),

@@ -26,6 +26,35 @@ fn a_level_group_keeps_its_log_small_and_never_resyncs() {
 }
 
 #[test]
+fn the_log_is_extended_for_a_member_that_is_away_for_under_an_hour_while_the_disks_have_room() {
+    for (free_kib, minutes_away, resyncs) in [(10_000, 1, 0), (20, 1, 1), (10_000, 61, 1)] {
+        let mut group = Group::new(1, |config| {
+            tiny(config);
+            (config.log_extension_bytes, config.disk_reserve_bytes) = (1 << 20, 0);
+        });
+        group.write(10);
+        group.settle();
+        let [primary, away, other] = group.roles();
+        group.crash(away);
+        [primary, other].into_iter().for_each(|member| group.replica(member).handle_free_space(free_kib << 10));
+        group.write(3000);
+        group.run(minutes_away * 60_000);
+        assert_eq!(group.status(other).log_bytes > 64 << 10, resyncs == 0, "{:?}", group.status(other));
+        // The next primary has never heard from that member.
+        group.members[primary].paused = true;
+        group.run(3000);
+        group.members[primary].paused = false;
+        group.write(10);
+        group.start(away);
+        group.settle();
+        assert_eq!(group.status(away).counters.resyncs, resyncs, "with {free_kib} KiB, after {minutes_away} minutes");
+        group.write(100);
+        group.settle();
+        assert!(ALL.into_iter().all(|member| group.status(member).log_bytes <= 12 << 10));
+    }
+}
+
+#[test]
 fn a_primary_whose_rollback_point_is_gone_resyncs_from_a_backup() {
     let mut group = Group::new(2, tiny);
     group.write(20);

@@ -82,7 +82,7 @@ impl Default for ShardConfig {
             ceiling_lead: Duration::from_millis(500),
             deltas_max: 16,
             rows_per_turn: 1000,
-            move_bytes_per_second: 64 << 20,
+            move_bytes_per_second: 256 << 20,
             overlay_bytes_max: 64 << 20,
             share_increments: true,
             transaction_bytes_max: 32 << 20,

@@ -4,6 +4,7 @@
 //! Changes are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among
 //! them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_document::Code;
@@ -16,14 +17,16 @@ use crate::base::halt::{Halt, Result, fail};
 use crate::base::wait::Wait;
 use crate::data::Data;
 use crate::data::collections::CollectionState;
+use crate::data::range_read::RangeRead;
 use crate::data::walk::{Limits, Walk};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::ledger::live_sessions::PAGE_BYTES;
 use crate::log::Log;
-use crate::migration::outbound::{Carrier, Outbound, Packing};
-use crate::migration::{Migrations, feeding};
+use crate::migration::outbound::{Carrier, Outbound};
+use crate::migration::{DISK_PAUSE, Migrations, feeding};
 use crate::schedule::Scheduler;
+use crate::schedule::workers::{Scanning, Work};
 
 /// During the first pass, one batch in this many carries changes. More would send busy documents over and over.
 const CHANGES_EVERY: u64 = 8;
@@ -33,6 +36,12 @@ const CHANGES_AMPLE: usize = 10_000;
 const CATCH_UP_HASTE: usize = 8;
 /// The first pass reaches the set pace with this many batches a second, so round trips seldom hold it back.
 const BATCHES_PER_SECOND: usize = 64;
+/// A router and the recipient each decode a batch in one piece, while live requests wait.
+const PACED_ROWS_MAX: usize = 256;
+/// A batch may miss the listing, and then its documents. After this many misses, what is fetched is not staying in memory.
+const MISSES_MAX: u8 = 4;
+/// A worker that waits for the disk reads no more than this, or its node would take it to have hung.
+const WAITING_ROWS_MAX: usize = 16;
 const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
@@ -105,6 +114,7 @@ impl Migrations {
         step: Step,
         is_ahead: bool,
         step_rows: usize,
+        scanning: &mut Scanning,
     ) -> Result<Transferred> {
         let collection = super::migrating(data, step.migration_attempt)?;
         if let Some(carrier) =
@@ -124,7 +134,19 @@ impl Migrations {
             .iter()
             .for_each(|carrier| feeding::advance_feed(log, ledger, carrier.recipient, &carrier.feeding));
         let packed = self
-            .pack(env, log, data, ledger, scheduler, store, &collection, &mut outbound, step.sequence, step_rows)
+            .pack(
+                env,
+                log,
+                data,
+                ledger,
+                scheduler,
+                store,
+                &collection,
+                &mut outbound,
+                step.sequence,
+                step_rows,
+                scanning,
+            )
             .map_err(Halt::contained);
         let wait = outbound.carrier.as_ref().is_some_and(|it| it.feeding.is_waiting()).then_some(FEED_PAUSE);
         let answer = packed.map(|migration_batch| {
@@ -150,14 +172,15 @@ impl Migrations {
         ledger: &mut Ledger,
         scheduler: &mut Scheduler,
         store: &dyn Store,
-        collection: &CollectionState,
+        collection: &Arc<CollectionState>,
         outbound: &mut Outbound,
         sequence: u64,
         step_rows: usize,
+        scanning: &mut Scanning,
     ) -> Result<MigrationBatch> {
         let is_first_pass = outbound.left() == Backlog::FirstPass;
-        let paced_rows =
-            env.config().move_bytes_per_second as usize / BATCHES_PER_SECOND / MIGRATION_BATCH_BYTES_PER_ROW;
+        let pace = if env.is_busy() { self.throttle.bytes_per_second(env) } else { env.config().move_bytes_per_second };
+        let paced_rows = (pace as usize / BATCHES_PER_SECOND / MIGRATION_BATCH_BYTES_PER_ROW).min(PACED_ROWS_MAX);
         let rows = match outbound.first_pass() {
             // They begin small, so that an attempt which is soon cut short has still made progress.
             Some(_) => step_rows.max(paced_rows.min(step_rows.saturating_mul(sequence as usize + 1))),
@@ -167,15 +190,15 @@ impl Migrations {
         let rows = rows.min(env.config().rows_per_turn as usize).max(1);
         let limits = Limits { rows, bytes: (rows * MIGRATION_BATCH_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
-        // A change must not overtake the older copy that an earlier slice has packed.
-        let is_packing = outbound.carrier.as_ref().is_some_and(|carrier| carrier.packing.is_some());
+        let has_been_read = matches!(scanning, Scanning::RangeDone(_));
         let changes_are_due = sequence % changes_every == changes_every - 1 && outbound.changes() >= rows;
         let mut migration_batch =
             MigrationBatch { key_zones: ledger.key_zones(), may_yield: is_first_pass, ..MigrationBatch::default() };
-        if !is_first_pass || changes_are_due && !is_packing {
+        if !is_first_pass || changes_are_due && !has_been_read {
             pack_changes(env, log, data, store, collection, outbound, limits, &mut migration_batch)?;
         } else {
-            migration_batch.documents = self.pack_first_pass(env, log, data, scheduler, store, outbound, limits)?;
+            migration_batch.documents =
+                pack_first_pass(env, log, data, scheduler, store, collection, outbound, limits, step_rows, scanning)?;
         }
         if outbound.first_pass().is_none()
             && let Some(carrier) = &mut outbound.carrier
@@ -188,45 +211,50 @@ impl Migrations {
         self.sent.note(env.now().instant, migration_batch.documents.iter().map(Document::len).sum());
         Ok(migration_batch)
     }
+}
 
-    fn pack_first_pass(
-        &mut self,
-        env: &mut Env,
-        log: &Log,
-        data: &mut Data,
-        scheduler: &mut Scheduler,
-        store: &dyn Store,
-        outbound: &mut Outbound,
-        room: Limits,
-    ) -> Result<Vec<Document>> {
-        let (Some(rest), Some(carrier)) = (outbound.first_pass().cloned(), &mut outbound.carrier) else {
-            return Ok(Vec::new());
-        };
-        let slice_rows = if env.is_busy() { self.turns.slice_rows(env)? } else { room.rows };
-        let Packing { documents, rest, room } =
-            carrier.packing.get_or_insert(Packing { documents: Vec::new(), rest, room });
-        let slice = Limits {
-            rows: room.rows.min(slice_rows),
-            bytes: room.bytes.min(slice_rows * MIGRATION_BATCH_BYTES_PER_ROW),
-        };
-        let stretch = super::stretch(env, log, data, scheduler, store, rest, slice, |_| true)?;
-        room.rows -= slice.rows;
-        room.bytes = room.bytes.saturating_sub(stretch.documents.iter().map(|visit| visit.body.len()).sum());
-        documents.extend(stretch.documents.into_iter().map(|visit| visit.body));
-        match stretch.rest {
-            Some(further) if room.rows > 0 && room.bytes > 0 => {
-                *rest = further;
-                Err(self.turns.yield_thread(env))
-            }
-            further => {
-                let documents = std::mem::take(documents);
-                carrier.packing = None;
-                outbound.send_up_to(further);
-                self.turns.end_slice(env);
-                Ok(documents)
-            }
+/// A worker reads the batch, and whatever it lacks is fetched from the disk together. With no workers, a step's worth is
+/// read here.
+fn pack_first_pass(
+    env: &mut Env,
+    log: &Log,
+    data: &Data,
+    scheduler: &mut Scheduler,
+    store: &dyn Store,
+    collection: &Arc<CollectionState>,
+    outbound: &mut Outbound,
+    limits: Limits,
+    step_rows: usize,
+    scanning: &mut Scanning,
+) -> Result<Vec<Document>> {
+    let (keys, from) = (outbound.keys().clone(), outbound.place());
+    let (Some(from), Some(carrier)) = (from, &mut outbound.carrier) else { return Ok(Vec::new()) };
+    let batch = match std::mem::take(scanning) {
+        Scanning::RangeDone(done) if done.0 == from => {
+            carrier.misses = if done.1.is_ok() { 0 } else { carrier.misses + 1 };
+            done.1?
         }
-    }
+        _ => {
+            let (has_workers, may_miss) = (env.config().has_workers, carrier.misses < MISSES_MAX);
+            let rows = match (has_workers, may_miss) {
+                (true, false) => limits.rows.min(WAITING_ROWS_MAX),
+                (false, _) if env.is_busy() => limits.rows.min(step_rows),
+                _ => limits.rows,
+            };
+            let (staged, documents, limits) =
+                (log.staged().clone(), data.documents().clone(), Limits { rows, ..limits });
+            let read = RangeRead { collection: collection.clone(), keys, from, limits, may_miss, staged, documents };
+            if has_workers {
+                *scanning = Scanning::Accepted(Work::Range(read.into()));
+                return Err(Wait::Worker.into());
+            }
+            let now = env.now().instant;
+            let batch = scheduler.read_step(store, read.from.walk.next(), rows, now, |store| read.run(store))?;
+            batch.inspect(|batch| env.charge(batch.cost)).ok_or(Wait::Until(now + DISK_PAUSE))?
+        }
+    };
+    outbound.send_up_to(batch.rest);
+    Ok(batch.documents)
 }
 
 fn pack_changes(

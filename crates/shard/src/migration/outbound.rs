@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Backlog, CollectionId, Document, Instant, KeySpan, MoveId, Recipient, RouterId, Rule, Sending, Transferred, encode,
+    Backlog, CollectionId, Instant, KeySpan, MoveId, Recipient, RouterId, Rule, Sending, Transferred, encode,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::{damaged, decode_row};
 use crate::base::keys::{self, DocumentKey, prefix_end};
-use crate::data::walk::{Limits, Walk};
+use crate::data::range_read::RangePlace;
+use crate::data::walk::Walk;
 use crate::log::Log;
 use crate::migration::feeding::Feeding;
 
@@ -32,6 +33,8 @@ pub(super) type Outbounds = BTreeMap<(CollectionId, MoveId), Outbound>;
 pub(super) struct Outbound {
     stored: Stored,
     changed: BTreeSet<Changed>,
+    /// By this primary.
+    changes_sent: u64,
     /// What each batch took, by its number, until it is known to be stored.
     in_flight: BTreeMap<u64, InFlight>,
     began: Instant,
@@ -67,15 +70,9 @@ pub(super) struct Carrier {
     /// How many batches have been made, and the last, for a repeated request.
     pub(super) migration_batches: u64,
     pub(super) last: Option<Transferred>,
-    pub(super) packing: Option<Packing>,
+    /// How often in a row a worker has lacked part of the next batch.
+    pub(super) misses: u8,
     pub(super) feeding: Feeding,
-}
-
-/// A batch of the first pass that has had some of its slices.
-pub(super) struct Packing {
-    pub(super) documents: Vec<Document>,
-    pub(super) rest: Walk,
-    pub(super) room: Limits,
 }
 
 impl Carrier {
@@ -88,7 +85,7 @@ impl Carrier {
             has_given_up: false,
             migration_batches: 0,
             last: None,
-            packing: None,
+            misses: 0,
             feeding: Feeding::new(),
         }
     }
@@ -131,6 +128,7 @@ impl Outbound {
         Self {
             stored,
             changed: BTreeSet::new(),
+            changes_sent: 0,
             in_flight: BTreeMap::new(),
             began,
             is_newly_written: false,
@@ -166,6 +164,7 @@ impl Outbound {
 
     pub(super) fn send_change(&mut self) -> Option<&Changed> {
         let change = self.changed.pop_first()?;
+        self.changes_sent += 1;
         let sent = &mut self.next_batch().changed;
         sent.push(change);
         sent.last()
@@ -174,6 +173,11 @@ impl Outbound {
     pub(super) fn first_pass(&self) -> Option<&Walk> {
         let sent = self.in_flight.values().rev().find_map(|batch| batch.first_pass.as_ref());
         sent.unwrap_or(&self.stored.first_pass).as_ref()
+    }
+
+    /// Absent once the first pass is over.
+    pub(super) fn place(&self) -> Option<RangePlace> {
+        Some(RangePlace { walk: self.first_pass()?.clone(), changes_sent: self.changes_sent })
     }
 
     pub(super) fn send_up_to(&mut self, rest: Option<Walk>) {

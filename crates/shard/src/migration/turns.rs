@@ -1,6 +1,6 @@
-//! Sharing the thread between live requests and the copying of ranges.
+//! Sharing the thread between live requests and the ranges that arrive.
 //!
-//! A batch must be large, or its round trips set the pace. But whatever arrives while it is packed or stored has to
+//! A batch must be large, or its round trips set the pace. But whatever arrives while it is stored has to
 //! wait. So that is done in slices, and all of a group's migrations together get one slice for each turn of the thread.
 
 use std::time::Duration;

@@ -35,7 +35,7 @@ use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
 use crate::schedule::routers::Routers;
 use crate::schedule::task::Task;
 use crate::schedule::waiting::Waiting;
-use crate::schedule::workers::{ScanJob, Scanned, Scanning};
+use crate::schedule::workers::{ScanJob, Scanned};
 use crate::txn::{Transactions, Waiters};
 
 pub(crate) struct Scheduler {
@@ -194,7 +194,7 @@ impl Scheduler {
     pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Box<Task>> {
         (scanned.term == env.term()).then(|| self.waiting.workers.end(&scanned))?;
         let mut task = self.waiting.take(txns, scanned.ticket)?;
-        task.scanning = Scanning::Done(scanned.found);
+        task.scanning = scanned.found;
         Some(task)
     }
 

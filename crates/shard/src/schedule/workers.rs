@@ -16,6 +16,7 @@ use crate::base::keys::DocumentKey;
 use crate::base::wait::{Ticket, Wait};
 use crate::data::documents::Documents;
 use crate::data::kept_pages::Candidacy;
+use crate::data::range_read::{RangeBatch, RangePlace, RangeRead};
 use crate::data::scan::Searched;
 use crate::data::search::{Bookmark, Search};
 use crate::env::Env;
@@ -30,11 +31,16 @@ const SHORT_MAX: usize = 64;
 /// A later page takes this many slices' worth of rows, since it holds nobody up.
 const SLICES_PER_LONG_PAGE: u32 = 8;
 
-/// One page of a read. Call `run` on any thread, and hand the result back.
+/// One page of a read, or one batch of a moving range. Call `run` on any thread, and hand the result back.
 pub struct ScanJob {
     pub(crate) ticket: Ticket,
     pub(crate) requester: Requester,
-    pub(crate) work: Box<PageWork>,
+    pub(crate) work: Work,
+}
+
+pub(crate) enum Work {
+    Page(Box<PageWork>),
+    Range(Box<RangeRead>),
 }
 
 /// What a `ScanJob` found.
@@ -42,7 +48,8 @@ pub struct Scanned {
     pub(crate) ticket: Ticket,
     pub(crate) term: Term,
     pub(crate) is_long: bool,
-    pub(crate) found: Box<Found>,
+    /// `Done` or `RangeDone`.
+    pub(crate) found: Scanning,
 }
 
 /// A search whose answer at `time` can no longer change.
@@ -92,8 +99,9 @@ pub(crate) enum Scanning {
     #[default]
     No,
     Offered(Offer),
-    Accepted(Box<PageWork>),
+    Accepted(Work),
     Done(Box<Found>),
+    RangeDone(Box<(RangePlace, Result<RangeBatch>)>),
     /// Its collection changed under a worker, and might do so every time.
     NotAgain,
 }
@@ -112,7 +120,10 @@ pub(crate) struct Workers {
 impl ScanJob {
     /// A long one takes tens of milliseconds, and no short one should wait behind it.
     pub fn is_long(&self) -> bool {
-        self.work.read.resume.is_some()
+        match &self.work {
+            Work::Page(page) => page.read.resume.is_some(),
+            Work::Range(_) => true,
+        }
     }
 }
 

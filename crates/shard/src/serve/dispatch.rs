@@ -165,9 +165,20 @@ fn serve(
         Request::Cluster(request) => {
             cluster::serve_cluster(env, log, data, ledger, txns, scheduler, migrations, store, request)?
         }
-        Request::Transfer(transfer) => {
-            transfer::transfer(env, log, data, ledger, txns, scheduler, migrations, jobs, store, transfer, progress)?
-        }
+        Request::Transfer(transfer) => transfer::transfer(
+            env,
+            log,
+            data,
+            ledger,
+            txns,
+            scheduler,
+            migrations,
+            jobs,
+            store,
+            transfer,
+            progress,
+            &mut task.scanning,
+        )?,
         Request::Records(request) => {
             transfer::serve_records(env, log, data, ledger, txns, scheduler, migrations, store, request)?
         }

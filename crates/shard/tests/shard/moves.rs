@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_protocol::{Records, request};
-use waybill_shard::{Activity, ShardConfig};
+use waybill_shard::{Activity, Scanned, ShardConfig};
 
 use crate::prepared::{prepare, write_all};
 use crate::primary::{GROUP, LINK, Primary, ROUTER, bytes, delete, page, query, update};
@@ -30,7 +30,11 @@ const MIB: usize = 1 << 20;
 
 /// Sharded by `site`, with every key in `owner`. A turn is worth 320 KiB of documents.
 fn sharded(owner: GroupId) -> Primary {
-    let mut primary = Primary::new(ShardConfig { rows_per_turn: 40, ..ShardConfig::default() });
+    sharded_with(owner, false)
+}
+
+fn sharded_with(owner: GroupId, has_workers: bool) -> Primary {
+    let mut primary = Primary::new(ShardConfig { has_workers, rows_per_turn: 40, ..ShardConfig::default() });
     primary.collection.id = CollectionId(8);
     primary.collection.shard_key = Some(bytes(rawdoc! { "site": 1 }));
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), owner)], ..Ownership::default() };
@@ -184,11 +188,32 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     }
 }
 
+/// Runs the workers' jobs, and leaves it to the caller to hand back what they found.
+fn run_jobs(primary: &mut Primary) -> Vec<Scanned> {
+    let jobs = Vec::from_iter(std::iter::from_fn(|| primary.shard.poll_scan()));
+    jobs.into_iter().map(|job| job.run(&primary.store, &Activity::default())).collect()
+}
+
+fn await_batch(primary: &mut Primary, export: RequestId, mut found: Vec<Scanned>) -> (MigrationBatch, Backlog) {
+    for _ in 0..5000 {
+        found.into_iter().for_each(|it| primary.shard.handle_scanned(&primary.store, primary.now, it).unwrap());
+        primary.pass(1);
+        match primary.answer(export) {
+            Some(Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. }))) => {
+                return (migration_batch, left);
+            }
+            Some(other) => panic!("{other:?}"),
+            None => found = run_jobs(primary),
+        }
+    }
+    panic!("no batch in five seconds")
+}
+
 #[test]
-fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() {
+fn a_donors_worker_packs_beside_writes_and_no_copy_is_sent_after_a_newer_one() {
     const BATCH: i32 = 40;
     for upset in [1, 7] {
-        let mut primary = sharded(GROUP);
+        let mut primary = sharded_with(GROUP, true);
         (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
         let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), BTreeMap::new());
         let scan = |id: i32| update(rawdoc! { "_id": id, "site": 1 }, rawdoc! { "$set": { "scanned": true } });
@@ -204,15 +229,12 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
             }
             let last_took = Duration::from_secs(1);
             let export = primary.send(request::Export { step, is_ahead: false, gentle: false, last_took });
+            let found = run_jobs(&mut primary);
             if sequence == upset {
                 primary.write(scan(packed));
                 assert!(primary.answer(export).is_none());
             }
-            let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
-                primary.await_answer(export)
-            else {
-                panic!("no batch")
-            };
+            let (migration_batch, left) = await_batch(&mut primary, export, found);
             for copy in migration_batch.documents.iter().map(|body| waybill_document::trusted(body)) {
                 copies.insert(copy.get_i32("_id").unwrap(), copy.get_bool("scanned").is_ok());
             }
@@ -251,12 +273,12 @@ fn a_batch_that_was_still_being_stored_when_the_next_was_packed_is_sent_again() 
 }
 
 #[test]
-fn a_copy_ends_as_the_range_whatever_happens_between_slices() {
+fn a_copy_ends_as_the_range_whatever_happens_while_a_batch_is_read() {
     let site_key = |body: &Document| {
         KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(waybill_document::trusted(body)).unwrap()
     };
-    for seed in 0..20 {
-        let (mut primary, mut random) = (sharded(GROUP), SmallRng::seed_from_u64(seed));
+    for seed in 0..40 {
+        let (mut primary, mut random) = (sharded_with(GROUP, seed >= 10), SmallRng::seed_from_u64(seed));
         let mut sites = vec![1; 500];
         (0..500).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
         let prefix = primary.collection.id.0.to_be_bytes();
@@ -270,12 +292,15 @@ fn a_copy_ends_as_the_range_whatever_happens_between_slices() {
             departed.iter().for_each(|(first, site)| drop(copies.remove(&(first.to_vec(), site.to_vec()))));
             copies.extend(documents.into_iter().map(|body| (name(&body), body)));
         };
-        let (mut step, _) = offer_range(&mut primary, 0);
+        let ((mut step, _), mut found) = (offer_range(&mut primary, 0), Vec::new());
         for round in 0.. {
             let (is_ahead, last_took) = (being_stored.is_some(), Duration::ZERO);
             let request = request::Export { step, is_ahead, gentle: false, last_took };
             let mut export = primary.send(request.clone());
             for _ in 0..if round < 150 { random.random_range(0..8) } else { 0 } {
+                if random.random() {
+                    found.extend(run_jobs(&mut primary));
+                }
                 let (id, site) = (random.random_range(0..500), random.random_range(0..3));
                 let old = std::mem::replace(&mut sites[id as usize], site);
                 primary.write(delete(rawdoc! { "_id": id, "site": old }));
@@ -293,11 +318,7 @@ fn a_copy_ends_as_the_range_whatever_happens_between_slices() {
                 2..6 => export = primary.send(request),
                 _ => {}
             }
-            let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
-                primary.await_answer(export)
-            else {
-                panic!("no batch")
-            };
+            let (migration_batch, left) = await_batch(&mut primary, export, std::mem::take(&mut found));
             step.sequence += 1;
             store(being_stored.replace(migration_batch));
             store(being_stored.take_if(|_| left != Backlog::FirstPass));
