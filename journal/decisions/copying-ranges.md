@@ -2,6 +2,8 @@
 
 *2027-01-08 · sharding · current*
 
+The donor's slices and the fixed pace are superseded by [copies that give way](copies-that-give-way.md).
+
 **Problem.** Beside live traffic a group [drained at 5 to 10 MiB a second](../measurements/growing-and-shrinking.md). The aim is 50, for at most half again on a transaction's p99.
 A batch was 32 documents, so that no request waited long behind it. It then took two commits and a rest, one after another, so round trips set the pace.
 

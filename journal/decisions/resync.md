@@ -34,5 +34,5 @@ restart. The donor was then killed too, and the copy still finished.
 p99 from 23 to 33 ms; a run whose calm p99 was already 116 is left out. Reading ahead on the donor and syncing the copy every 1 MiB in place
 of 8 gave 16 to 25, and 23 to 33. That is no gain, so neither was kept. The donor's files were in the page cache.
 
-**Not done.** The pace is fixed, and does not adapt to the donor's load. Damage that the donor had not noticed was
+The pace was at first fixed, and [now follows the time that commits take](copies-that-give-way.md). Damage that the donor had not noticed was
 at first copied; it now [checks each file as it serves it](../bugs/storage/bug-resync_copies_the_same_rot_for_ever.md).
