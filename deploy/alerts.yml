@@ -174,3 +174,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The archive of cluster {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind"}
+
+      - alert: WaybillStandbyLagging
+        expr: |
+          max by (cluster) (waybill_standby_lag_seconds * on (instance) group_left (cluster) waybill_router_info) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The standby {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind its source"}

@@ -52,6 +52,8 @@ pub(crate) struct Client {
     cluster_time: Option<RawDocumentBuf>,
     /// What its changes carry. MongoDB has no such thing.
     permit: Option<RawDocumentBuf>,
+    /// The serial of the mode that it has set, if it is a standby's follower. Its permits carry that too.
+    pub(crate) follower: Option<i64>,
     /// How many losses of groups the cluster had accepted when it gave that permit.
     losses: Option<i64>,
     stops_at_losses: bool,
@@ -133,6 +135,7 @@ impl Client {
             writes: 0,
             cluster_time: None,
             permit: None,
+            follower: None,
             losses: None,
             stops_at_losses: false,
             uses_transactions: false,
@@ -218,7 +221,9 @@ impl Client {
                 let has_lost = self.losses.zip(losses).is_some_and(|(before, now)| before != now);
                 ensure!(!self.stops_at_losses || !has_lost, "a group was lost meanwhile, with what it had been given");
                 self.losses = losses.or(self.losses);
-                Some(reply.get_document("permit")?.to_owned())
+                let mut permit = reply.get_document("permit")?.to_owned();
+                self.follower.into_iter().for_each(|serial| permit.append(cstr!("follower"), serial));
+                Some(permit)
             }
         };
         if !self.needed.is_empty() {

@@ -69,6 +69,12 @@ impl ShardKeys {
 }
 
 impl Definition {
+    /// It has only its name.
+    pub(crate) fn named(namespace: &str) -> Self {
+        let (database, name) = namespace.split_once('.').unwrap_or_default();
+        Self { database: database.into(), name: name.into(), ..Self::default() }
+    }
+
     /// A database's collections and views, or the one of this name. Their shard keys are left out.
     pub(crate) fn list(client: &mut Client, database: &str, name: Option<&str>) -> Result<Vec<Self>> {
         let filter = name.map_or(rawdoc! {}, |name| rawdoc! {"name": name});

@@ -55,7 +55,7 @@ impl Feed {
             rawdoc! {"readChangeFeed": self.name.as_str(), "startAfter": self.position.clone(), "through": through};
         let reply = client.run(command).with_context(|| format!("cannot follow the changes of {}", self.name))?;
         let next = reply.get_document("resumeToken")?;
-        let complete_through = from_number(to_number(time_of_token(next)?).saturating_sub(1));
+        let complete_through = time_before(time_of_token(next)?);
         ensure!(
             (self.complete_through..=through.max(self.complete_through)).contains(&complete_through),
             "the feed of {} has gone from {} to {complete_through}, when it was asked for {through}",
@@ -105,6 +105,11 @@ pub(crate) fn place_of(event: &RawDocument) -> Result<(u64, &[u8])> {
 
 fn token_after(time: Timestamp, history: &str) -> RawDocumentBuf {
     token_before(from_number(to_number(time) + 1), history)
+}
+
+/// The latest that is earlier.
+pub(crate) fn time_before(time: Timestamp) -> Timestamp {
+    from_number(to_number(time).saturating_sub(1))
 }
 
 fn to_number(time: Timestamp) -> u64 {

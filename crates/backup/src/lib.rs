@@ -19,7 +19,7 @@ mod progress;
 mod records;
 mod threads;
 
-pub use backup::{BackupArgs, RestoreArgs, read_documents};
+pub use backup::{BackupArgs, RestoreArgs, StandbyCommand, read_documents};
 pub use exchange::{ExportArgs, ImportArgs};
 pub use migrate::MigrateArgs;
 

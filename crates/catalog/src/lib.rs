@@ -63,8 +63,7 @@ pub use spanning::SpanningIndex;
 pub use system::SystemCollection;
 pub use time_series::TimeSeries;
 pub use view::{View, ViewHolders};
+pub use waybill_protocol::STAGING_DATABASE;
 
-/// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
-pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";
-/// The collection there that says how much has been loaded.
+/// The collection of `STAGING_DATABASE` that says how much has been loaded.
 pub const STAGING_PROGRESS: &str = "progress";

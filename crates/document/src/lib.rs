@@ -61,6 +61,7 @@ pub use series::MetaField;
 pub use sort::Sort;
 pub use sorter::Sorter;
 pub use stored::{EntryBytes, check_stored, check_stored_as, encode_id};
+pub use update::described::Version;
 pub use update::{Update, UpdateContext};
 pub use validate::{
     DOCUMENT_BYTES_MAX, Origin, fill_timestamps, is_deeper_than, is_well_formed, storable, storable_as, trusted,

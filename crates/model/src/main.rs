@@ -32,6 +32,8 @@ mod replacement;
 mod returning;
 mod riders;
 mod spanning;
+mod standby;
+mod switch;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -45,6 +47,8 @@ fn main() {
     report(anchors::Anchors { claim_replicas: 5, without: None });
     report(claim_replicas::ClaimReplicas { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(riders::Riders { without: None });
+    report(standby::Standby { without: None });
+    report(switch::Switch { without: None });
     report(claiming_writes::ClaimingWrites { moves_max: 5, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
@@ -119,6 +123,8 @@ impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
 impl Checkable for riders::Riders {}
 impl Checkable for spanning::Spanning {}
+impl Checkable for standby::Standby {}
+impl Checkable for switch::Switch {}
 impl Checkable for returning::Returning {}
 impl Checkable for claim_replicas::ClaimReplicas {}
 

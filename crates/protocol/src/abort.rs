@@ -53,6 +53,7 @@ pub enum AbortReason {
     ReceiptStale,
     RangePaused,
     RangeMoved,
+    ModeChanged,
 }
 
 impl fmt::Display for AbortReason {
@@ -105,6 +106,9 @@ impl fmt::Display for AbortReason {
             Self::ReceiptStale => "its collection has changed",
             Self::RangePaused => "a range of its collection is being handed over",
             Self::RangeMoved => "a range that it wrote to was moved to another group",
+            Self::ModeChanged => {
+                "the cluster has become a standby, has been promoted, or has handed over to its standby"
+            }
         })
     }
 }

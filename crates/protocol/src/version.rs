@@ -70,6 +70,8 @@ impl VersionGate {
     pub const WIDER_SHARES: Self = Self(32);
     /// A unique index may span its collection's groups.
     pub const SPANNING_INDEXES: Self = Self(32);
+    /// Groups store the cluster's mode, and take a follower's changes.
+    pub const STANDBYS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

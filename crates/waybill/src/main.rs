@@ -39,6 +39,9 @@ enum Command {
     Backup(waybill_backup::BackupArgs),
     /// Verify a backup, and load it into a cluster of any size
     Restore(waybill_backup::RestoreArgs),
+    /// Keep a read-only copy of a cluster in another region, and fail over to it
+    #[command(subcommand)]
+    Standby(waybill_backup::StandbyCommand),
     /// Load mongodump's files, or JSON lines
     Import(waybill_backup::ImportArgs),
     /// Copy a live MongoDB to Waybill, or back, and follow it until the cut-over
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Standby(command) => command.run().map(|()| ExitCode::SUCCESS),
         Command::Migrate(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Import(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Export(args) => args.run().map(|()| ExitCode::SUCCESS),

@@ -44,6 +44,8 @@ pub(crate) struct Options<'a> {
     pub(crate) api: Declared,
     /// A database, and the number of its permit.
     permit: Option<(&'a str, u64)>,
+    /// The serial of the mode that a standby's follower has set. It comes with the permit.
+    pub(crate) follower: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -85,6 +87,7 @@ impl<'a> Options<'a> {
             "permit" => {
                 let mut fields = command.nested("permit", command.convert(name, value)?)?;
                 self.permit = Some((fields.required("db")?, fields.required("number")?));
+                self.follower = fields.optional("follower")?;
                 fields.finish()?;
             }
             "maxTimeMS" => {

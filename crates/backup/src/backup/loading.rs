@@ -215,7 +215,8 @@ impl Loader<'_> {
     }
 }
 
-fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
+/// A document that is sent twice is taken once.
+pub(super) fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
     if batch.documents.is_empty() {
         return Ok(());
     }

@@ -28,11 +28,13 @@ mod shard_keys;
 mod share;
 mod slices;
 mod snapshot;
+mod standby;
 mod take;
 mod unique_keys;
 mod users;
 mod verify;
 
 pub use restore::RestoreArgs;
+pub use standby::StandbyCommand;
 pub use take::BackupArgs;
 pub use verify::read_documents;

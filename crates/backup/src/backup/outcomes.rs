@@ -191,7 +191,7 @@ impl Outcomes<'_> {
 
 /// Writes what has committed so far. It gives where `list_possible` may go on from, so that nothing is listed twice.
 pub(super) fn list_certain(client: &mut Client, file: &mut FileWriter) -> Result<Option<RawBson>> {
-    list(client, &rawdoc! {"listOutcomes": 1}, None, file)
+    list(client, &rawdoc! {"listOutcomes": 1}, None, |page| file.extend(page))
 }
 
 /// Writes all else that may have committed by that time.
@@ -201,20 +201,21 @@ pub(super) fn list_possible(
     sequel: Option<RawBson>,
     file: &mut FileWriter,
 ) -> Result<()> {
-    list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, file).map(drop)
+    list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, |page| file.extend(page)).map(drop)
 }
 
-fn list(
+/// Passes on each page of a `listOutcomes`, and gives its `sequel`.
+pub(super) fn list(
     client: &mut Client,
     first: &RawDocument,
     mut resume: Option<RawBson>,
-    file: &mut FileWriter,
+    mut visit: impl FnMut(&[&RawDocument]) -> Result<()>,
 ) -> Result<Option<RawBson>> {
     loop {
         let mut command = first.to_owned();
         resume.into_iter().for_each(|resume| command.append(cstr!("resume"), resume));
         let reply = client.run(ADMIN, &command)?;
-        file.extend(&documents(&reply, "documents")?)?;
+        visit(&documents(&reply, "documents")?)?;
         resume = reply.get("resume")?.map(RawBson::from);
         if resume.is_none() {
             return Ok(reply.get("sequel")?.map(RawBson::from));
@@ -232,7 +233,7 @@ fn with_kinds(outcome: &RawDocument) -> Result<RawDocumentBuf> {
     Ok(RawDocumentBuf::try_from(&outcome)?)
 }
 
-fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
+pub(super) fn page_through(client: &mut Client, first: &RawDocumentBuf) -> Result<()> {
     let mut command = first.clone();
     while let Some(resume) = client.change_with_reply(ADMIN, &command)?.get("resume")? {
         command = first.clone();

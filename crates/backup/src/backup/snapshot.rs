@@ -103,10 +103,22 @@ impl Listed {
         client: &mut Client,
         group: &str,
         time: Timestamp,
-        visit: impl FnMut(&[&RawDocument]) -> Result<()>,
+        mut visit: impl FnMut(&[&RawDocument]) -> Result<()>,
+    ) -> Result<()> {
+        self.read_on(client, group, time, None, |reply| visit(&documents(reply, "documents")?))
+    }
+
+    /// As `read_from`, after the reply that gave this `resume`. It passes on whole replies.
+    pub(super) fn read_on(
+        &self,
+        client: &mut Client,
+        group: &str,
+        time: Timestamp,
+        resume: Option<RawBsonRef>,
+        visit: impl FnMut(&RawDocument) -> Result<()>,
     ) -> Result<()> {
         let command = rawdoc! {"readSnapshot": self.definition.name.as_str(), "group": group, "readConcern": at(time)};
-        each_page(client, &self.definition.database, &command, visit)
+        each_reply(client, &self.definition.database, &command, resume, visit)
             .with_context(|| format!("cannot copy {} from {group}", self.definition.namespace()))
     }
 }
@@ -148,7 +160,7 @@ pub(super) fn digest_by_group(
     let digest = Mutex::new(Digest::default());
     let add_group = |client: &mut Client, group: &&str, failure: &Failure| {
         let command = rawdoc! {"digestSnapshot": name, "group": *group, "readConcern": at(time)};
-        each_reply(client, database, &command, |reply| {
+        each_reply(client, database, &command, None, |reply| {
             let some = Digest::parse(count_in(reply, "n")?, reply.get_str("digest")?).context("a malformed reply")?;
             digest.lock().merge(some);
             failure.check()
@@ -164,7 +176,7 @@ fn each_page(
     first: &RawDocument,
     mut visit: impl FnMut(&[&RawDocument]) -> Result<()>,
 ) -> Result<()> {
-    each_reply(client, database, first, |reply| visit(&documents(reply, "documents")?))
+    each_reply(client, database, first, None, |reply| visit(&documents(reply, "documents")?))
 }
 
 /// Sends the command until it has no more to give.
@@ -172,17 +184,19 @@ fn each_reply(
     client: &mut Client,
     database: &str,
     first: &RawDocument,
+    resume: Option<RawBsonRef>,
     mut visit: impl FnMut(&RawDocument) -> Result<()>,
 ) -> Result<()> {
-    let mut next = Some(first.to_owned());
+    let resuming = |resume: Option<RawBsonRef>| {
+        let mut command = first.to_owned();
+        resume.into_iter().for_each(|resume| command.append(cstr!("resume"), resume));
+        command
+    };
+    let mut next = Some(resuming(resume));
     while let Some(command) = next {
         let reply = client.run(database, &command)?;
         visit(&reply)?;
-        next = reply.get("resume")?.map(|resume| {
-            let mut command = first.to_owned();
-            command.append(cstr!("resume"), resume);
-            command
-        });
+        next = reply.get("resume")?.map(|resume| resuming(Some(resume)));
     }
     Ok(())
 }

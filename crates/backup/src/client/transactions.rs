@@ -53,7 +53,7 @@ impl Client {
         if name != "documents" {
             whole.append(name, RawArrayBuf::from_iter(std::mem::take(&mut documents)));
         }
-        match self.commit(database, &whole, documents) {
+        match self.commit(database, &[(&whole, documents)]) {
             Ok(refusals) if refusals.is_empty() || statements.len() == 1 => return Ok(refusals),
             Err(error) if code_of(&error) != Some(TOO_LARGE_FOR_CACHE) || statements.len() == 1 => return Err(error),
             _ => {}
@@ -65,22 +65,17 @@ impl Client {
         Ok(refusals)
     }
 
-    /// If it gives any refusal, nothing was written.
-    fn commit(
+    /// Runs some commands, each with its documents, as one transaction. If it gives any refusal, nothing was written.
+    pub(crate) fn commit(
         &mut self,
         database: &str,
-        command: &RawDocument,
-        documents: &[RawDocumentBuf],
+        commands: &[(&RawDocument, &[RawDocumentBuf])],
     ) -> Result<Vec<(usize, Refusal)>> {
         let mut patience = Patience::default();
         let is_aborted = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Refusal| it.is_transient);
         loop {
             self.writes += 1;
-            let mut first = self.in_transaction(command.to_owned());
-            first.append(cstr!("startTransaction"), true);
-            let answer = self.run_once(database, &first, documents);
-            let answer = answer.and_then(|reply| Ok((Refusal::of_documents(&reply)?, reply)));
-            let (outcome, may_succeed) = match answer {
+            let (outcome, may_succeed) = match self.run_statements(database, commands) {
                 Ok((refusals, reply)) if refusals.is_empty() => {
                     let mut end =
                         self.in_transaction(rawdoc! {"commitTransaction": 1, "writeConcern": {"w": "majority"}});
@@ -102,6 +97,27 @@ impl Client {
                 return outcome;
             }
         }
+    }
+
+    /// Gives the last reply, with its refusals. It stops at the first that has any.
+    fn run_statements(
+        &mut self,
+        database: &str,
+        commands: &[(&RawDocument, &[RawDocumentBuf])],
+    ) -> Result<(Vec<(usize, Refusal)>, RawDocumentBuf)> {
+        let mut last = (Vec::new(), RawDocumentBuf::new());
+        for (place, &(command, documents)) in commands.iter().enumerate() {
+            let mut statement = self.in_transaction(command.to_owned());
+            if place == 0 {
+                statement.append(cstr!("startTransaction"), true);
+            }
+            let reply = self.run_once(database, &statement, documents)?;
+            last = (Refusal::of_documents(&reply)?, reply);
+            if !last.0.is_empty() {
+                break;
+            }
+        }
+        Ok(last)
     }
 
     fn in_transaction(&self, mut command: RawDocumentBuf) -> RawDocumentBuf {

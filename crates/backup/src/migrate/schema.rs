@@ -66,8 +66,7 @@ pub(super) fn align(
 }
 
 pub(super) fn named(namespace: &str) -> Definition {
-    let (database, name) = namespace.split_once('.').unwrap_or_default();
-    Definition { database: database.into(), name: name.into(), ..Definition::default() }
+    Definition::named(namespace)
 }
 
 fn align_one(

@@ -4,6 +4,7 @@
 //! update that changes nothing returns the same bytes, which is how callers count modifications.
 
 mod arrays;
+pub(crate) mod described;
 mod modifications;
 mod operators;
 mod positional;

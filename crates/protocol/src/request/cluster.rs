@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::pairs;
 use crate::{
-    GroupId, GroupIncarnation, HeldAttempts, OneRoundRecords, ParticipantList, Reply, Request, Term, Timestamp,
+    ClusterMode, GroupId, GroupIncarnation, HeldAttempts, OneRoundRecords, ParticipantList, Reply, Request, Term,
+    Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,7 @@ pub enum ClusterRequest {
     KeepHeldAttempts(KeepHeldAttempts),
     RaiseVersion(RaiseVersion),
     KnownGroups(KnownGroups),
+    ChangeMode(ChangeMode),
     #[cfg(feature = "next-format")]
     CountSurvey(CountSurvey),
 }
@@ -40,6 +42,7 @@ pairs! {
     KeepHeldAttempts -> () { Reply::Done => () }
     RaiseVersion -> u32 { Reply::Version(it) => it }
     KnownGroups -> Vec<GroupId> { Reply::Groups(it) => it }
+    ChangeMode -> ClusterMode { Reply::Mode(it) => it }
 }
 
 #[cfg(feature = "next-format")]
@@ -110,6 +113,15 @@ pub struct RaiseVersion(pub u32);
 /// These groups are in the cluster. Answered with all that the group has been told of, or that own part of a collection that it holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownGroups(pub Vec<GroupId>);
+
+/// Sets the group's mode if this one's serial is higher, which aborts every open transaction. Answered with the mode that then holds, by a
+/// primary that has made sure of its lead. The default only asks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChangeMode {
+    pub to: ClusterMode,
+    /// The serial that the present mode must have.
+    pub only_from: Option<u64>,
+}
 
 /// Behind `VersionGate::SURVEY_COUNTS`.
 #[cfg(feature = "next-format")]

@@ -97,7 +97,8 @@ impl Admin {
         let mut entries = self.read_entries(None, with_lifetime).await?;
         // A restore's part has its lifetimes before its real name, and must stay as the backup has it until then.
         entries.retain(|entry| database_of(&entry.namespace) != STAGING_DATABASE);
-        if entries.is_empty() {
+        // A standby's groups would refuse every deletion. Its source does the expiring.
+        if entries.is_empty() || !self.cluster_mode().await?.is_writable() {
             return Ok(());
         }
         let (now, mut pacer) = (self.agreed_time().await?, self.pacer());

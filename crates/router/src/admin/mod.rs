@@ -18,6 +18,8 @@ mod outcomes;
 mod primaries;
 mod slices;
 mod snapshot;
+mod standby;
+mod standby_outcomes;
 mod survey;
 
 use std::cell::RefCell;
@@ -37,6 +39,7 @@ pub use self::outcomes::ListedOutcomes;
 pub use self::slices::{SliceCuts, SlicePage};
 use self::snapshot::PastRoute;
 pub use self::snapshot::{SnapshotListing, SnapshotPage};
+pub use self::standby::{StandbyState, StandbyStatus};
 pub use self::survey::{GroupSurvey, MemberSurvey};
 use crate::access::Access;
 use crate::handle::{handle, own_state};

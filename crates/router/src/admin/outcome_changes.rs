@@ -110,6 +110,14 @@ impl Operation {
         })
     }
 
+    /// A bookmark from which `follow_outcomes` gives only what changes from now on.
+    pub async fn begin_following_outcomes(&mut self, group: &str) -> Result<OutcomesPage> {
+        let mut page = self.follow_outcomes(group, None).await?;
+        let first = page.bookmark.take().map(|bytes| decode(&bytes).map_err(|_| Place::refusal())).transpose()?;
+        let bookmark = first.map(|first: Bookmark| encode(&Bookmark { whole: None, ..first }).into());
+        Ok(OutcomesPage { bookmark, ..OutcomesPage::default() })
+    }
+
     async fn page_after(&self, group: GroupId, bookmark: Option<Bookmark>) -> Result<OutcomesPage, Cause> {
         let (time, mut page) = (self.snapshot_time().ok(), OutcomesPage { has_more: true, ..OutcomesPage::default() });
         let mut are_packed = false;

@@ -108,11 +108,21 @@ impl Operation {
                     _ => listing.collections.push(CollectionInfo::of(entry)?),
                 }
             }
-            let users = without_vacancies(rawdoc! {});
-            let principals = self.worker.read_catalog_at(SystemCollection::Users, users, time).await?;
-            listing.principals = Principals::from_documents(&principals)?;
-            Ok(listing)
+            Ok(SnapshotListing { principals: self.principals_at(time).await?, ..listing })
         })
+    }
+
+    /// As `list_snapshot`, with no collections or views.
+    pub async fn list_users_in_snapshot(&mut self) -> Result<SnapshotListing> {
+        perform!(self, async {
+            let principals = self.principals_at(self.snapshot_time()?).await?;
+            Ok(SnapshotListing { principals, ..SnapshotListing::default() })
+        })
+    }
+
+    async fn principals_at(&self, time: Timestamp) -> Result<Principals, Cause> {
+        let users = without_vacancies(rawdoc! {});
+        Principals::from_documents(&self.worker.read_catalog_at(SystemCollection::Users, users, time).await?)
     }
 
     /// All of a collection that the listing has abridged.

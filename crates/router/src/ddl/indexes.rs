@@ -1,11 +1,13 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{CollectionEntry, IndexChoice, Route};
 use waybill_document::{Code, IndexSpec, trusted};
-use waybill_protocol::{Document, IndexId, VersionGate, request};
+use waybill_protocol::{Document, IndexId, VersionGate, Writer, request};
 
 use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
@@ -15,6 +17,7 @@ use crate::runtime::try_join_all;
 
 /// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
 const LISTED_MAX: usize = 1000;
+const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct IndexesCreated {
@@ -191,9 +194,28 @@ impl Ddl {
         self.see_build_through(&next, &build).await.map(|()| Some(build.len()))
     }
 
+    /// A standby's follower would fall behind by the whole build. It waits only for a unique index, which a write after a promotion could spoil.
+    fn may_leave_building(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<bool, Cause> {
+        let mut may = matches!(self.writer(), Some(Writer::Follower(_)));
+        for index in entry.secondary_indexes().iter().filter(|index| build.contains(&index.id)) {
+            may = may && !index.parsed()?.refuses_duplicates();
+        }
+        Ok(may)
+    }
+
     /// The answer for a command whose build this entry has begun.
     pub(super) async fn see_build_through(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<(), Cause> {
-        let outcome = self.finish_build(entry, build).await.map_err(unfinished)?;
+        let outcome = match self.may_leave_building(entry, build)? {
+            false => self.finish_build(entry, build).await,
+            true => {
+                let built = pin!(self.finish_build(entry, build));
+                self.until(self.now().instant + FOLLOWERS_PATIENCE, built).await.unwrap_or_else(|| {
+                    self.resume_index_builds(entry);
+                    Ok(Ok(()))
+                })
+            }
+        };
+        let outcome = outcome.map_err(unfinished)?;
         let is_aborted = outcome.as_ref().is_err_and(|cause| cause.code == Code::IndexBuildAborted);
         if is_aborted && self.may_have_heir(entry, build).await.map_err(unfinished)? {
             let message = "its collection has been replaced, perhaps by one that has inherited its indexes";

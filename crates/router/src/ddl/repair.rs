@@ -9,7 +9,7 @@ use waybill_protocol::{GroupId, SessionId};
 use super::Ddl;
 use super::provisional::IfProvisional;
 use crate::error::Cause;
-use crate::operation::Operation;
+use crate::operation::{Operation, Operations};
 use crate::read::{Aggregation, WriteResults};
 use crate::routing::{Repair, Routing};
 
@@ -19,7 +19,7 @@ impl Repair for Routing {
     }
 
     async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
-        Ddl::of(self).create_for_write(namespace, stage).await
+        Ddl::of(&self.writing_for_someone()).create_for_write(namespace, stage).await
     }
 
     async fn await_creator(&self, route: &Route, asker: Option<SessionId>) -> Result<(), Cause> {
@@ -59,7 +59,7 @@ impl Repair for Routing {
     }
 
     async fn create_in_vacancy(&self, dropped: &CollectionEntry) -> Result<(), Cause> {
-        Ddl::of(self).create_over(dropped, &Ok).await.map(drop)
+        Ddl::of(&self.writing_for_someone()).create_over(dropped, &Ok).await.map(drop)
     }
 
     async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
@@ -70,6 +70,7 @@ impl Repair for Routing {
 impl WriteResults for Operation {
     async fn write_results(&mut self, results: Aggregation, destination: Destination) -> Result<(), Cause> {
         self.read_only = false;
+        self.worker = Operations::of(&self.worker.writing_for_someone());
         match destination {
             Destination::Out(namespace) => self.replace_with(results, &namespace).await,
             Destination::Merge(merge) => self.merge_into(results, &merge).await,

@@ -1,7 +1,9 @@
 //! Reading and writing the catalog for `Routing`, as a command of the router's own.
 
 use waybill_catalog::SystemCollection;
-use waybill_protocol::{Change, Document, GroupId, Query, ReadTime, Statement, StatementResult, Timestamp, Yield};
+use waybill_protocol::{
+    Change, Document, GroupId, Query, ReadTime, Statement, StatementResult, Timestamp, VersionGate, Yield,
+};
 
 use super::{Operations, Scope};
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -30,9 +32,17 @@ impl CatalogAccess for Routing {
     }
 
     async fn change_catalog(&self, collection: SystemCollection, change: Change) -> Result<CatalogWrite, Cause> {
-        let (route, statement) = (self.routes().system(collection), Statement { number: 0, change });
-        let result = Operations::of(self).operation(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;
-        let Applied { matched, image, .. } = match Fault::unless_moved(result)? {
+        let mut operation = Operations::of(self).operation(Scope::Plain);
+        let result = match self.writer() {
+            Some(writer) if self.is_open(VersionGate::STANDBYS).await? => {
+                operation.write_catalog_as(writer, collection, vec![change]).await?.pop()
+            }
+            _ => {
+                let (route, statement) = (self.routes().system(collection), Statement { number: 0, change });
+                Fault::unless_moved(operation.write_one(&route, GroupId::CATALOG, statement).await)?
+            }
+        };
+        let Applied { matched, image, .. } = match result {
             Some(StatementResult::SearchTooLong) | None => return Err(unexpected_reply()),
             Some(result) => Applied::from_result(result)?,
         };

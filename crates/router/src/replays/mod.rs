@@ -108,7 +108,9 @@ impl Replays {
         );
         let is_due =
             |last: &Summary| last.batches < batches || last.retry_at.is_some_and(|at| at <= self.now().instant);
-        if is_due(&lock(&restored.summary)) {
+        let is_stale = is_due(&lock(&restored.summary));
+        // A standby gains outcomes that are not counted. Without a summary a router asks about every number, so none need hear of the promotion.
+        if is_stale && !self.cluster_mode().await?.is_standby() {
             // It is of no more use, and its file may take the room that the next one needs.
             *lock(&restored.summary) = Arc::default();
             let (namings, config) = (self.namings().await?, self.config());

@@ -158,8 +158,8 @@ impl Replays {
                      Once nobody will ask about transactions from before that removal, run forgetUnknownOutcomes",
                 ),
                 _ => refuse(
-                    "it may be in a backup that was restored here, and has no outcomes. Once nobody will ask about \
-                     transactions from before that backup, run forgetUnknownOutcomes",
+                    "it may be in a backup that was restored here, and has no outcomes, or have committed at a standby's source. \
+                     Once nobody will ask about transactions from before that backup or promotion, run forgetUnknownOutcomes",
                 ),
             },
         }

@@ -17,6 +17,7 @@ mod group_incarnations;
 mod key;
 mod logins;
 mod memberships;
+mod mode;
 mod overtaken;
 mod owner;
 mod permit;
@@ -72,6 +73,8 @@ own_state!(Routing in routing);
 #[derive(Clone, Default)]
 struct Terms {
     permit: Option<Rc<Permit>>,
+    /// Absent for the router's own upkeep, which goes on in any mode.
+    writer: Option<waybill_protocol::Writer>,
     has_quota: bool,
     may_use_reserve: bool,
 }

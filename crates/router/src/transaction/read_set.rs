@@ -135,6 +135,8 @@ impl ReadSet {
             | Change::InsertBeside { .. }
             | Change::InsertUnmatched { .. }
             | Change::Lock { .. }
+            | Change::WriteAs(_)
+            | Change::Replicate(_)
             | Change::Fail(_)
             | Change::Reserve(_)
             | Change::Miss
@@ -186,7 +188,7 @@ pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
         | Change::InsertBeside { .. }
         | Change::InsertUnmatched { .. }
         | Change::Reserve(_) => true,
-        Change::Fail(_) | Change::Miss | Change::MissTentatively => false,
+        Change::Fail(_) | Change::Miss | Change::MissTentatively | Change::WriteAs(_) | Change::Replicate(_) => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))
         }

@@ -185,6 +185,10 @@ impl Operation {
         };
         for (((which, place), gain), finding) in places.into_iter().zip(&gains).zip(findings).rev() {
             let (Err(holders), run) = (finding, &mut runs[which]) else { continue };
+            // A standby's source has kept the index. A batch may hand a key from group to group and back, which would look like a duplicate.
+            if matches!(run.statements[place].change, Change::Replicate(_)) {
+                continue;
+            }
             let own = inserted_by(&run.statements[place].change).zip(route.spanning_index(gain.index));
             let own =
                 own.map(|(it, spec)| spec.duplicate_key_error(&route.entry().namespace, trusted(it), Some(&gain.key)));

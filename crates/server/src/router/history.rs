@@ -27,6 +27,14 @@ const TROUBLES_KEPT: usize = 1000;
 #[derive(Default)]
 pub(super) struct History(Mutex<Day>);
 
+#[derive(Clone, Copy, Serialize)]
+struct Standby {
+    state: &'static str,
+    /// Absent until the first copy is whole.
+    lag_ms: Option<i64>,
+    read_unix_ms: i64,
+}
+
 #[derive(Default, Serialize)]
 struct Day {
     minutes: VecDeque<Minute>,
@@ -36,6 +44,8 @@ struct Day {
     /// The catalog has answered, so that no backup means none.
     knows_backup: bool,
     archived_unix_ms: Option<i64>,
+    /// Absent unless the cluster is a standby, or has handed over to one.
+    standby: Option<Standby>,
     #[serde(skip)]
     primaries: FxHashMap<GroupId, Report>,
     #[serde(skip)]
@@ -98,9 +108,23 @@ impl History {
                     (day.last_backup_unix_ms, day.knows_backup) = (last.taken.map(|it| it.timestamp_millis()), true);
                     day.archived_unix_ms = last.archived.map(|it| it.timestamp_millis());
                 }
+                if let Some(Ok(status)) =
+                    run_task(&worker, PATIENCE, async |worker| worker.standby_status(Some(PATIENCE)).await)
+                {
+                    let (state, lag_ms) = (status.state.name(), status.lag.map(|lag| lag.as_millis() as i64));
+                    let standby = Standby { state, lag_ms, read_unix_ms: bson::DateTime::now().timestamp_millis() };
+                    kept.0.lock().standby = Some(standby).filter(|_| !status.mode.is_writable());
+                }
             }
         })?;
         Ok(history)
+    }
+
+    /// A catalog that does not answer takes no batches either, so the lag grows while the next reading is overdue.
+    pub(super) fn standby_lag(&self) -> Option<Duration> {
+        let Standby { lag_ms, read_unix_ms, .. } = self.0.lock().standby?;
+        let overdue_ms = bson::DateTime::now().timestamp_millis() - read_unix_ms - 2 * SURVEY_EVERY.as_millis() as i64;
+        Some(Duration::from_millis((lag_ms? + overdue_ms.max(0)).cast_unsigned()))
     }
 
     pub(super) fn last_backup_unix_ms(&self) -> Option<i64> {

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use waybill_document::{Filter, trusted};
-use waybill_protocol::{Change, CollectionId, GroupId, KeySpan, MoveId, Rule, Timestamp};
+use waybill_protocol::{Change, CollectionId, GroupId, KeySpan, MoveId, Replicated, Rule, Timestamp};
 
 use crate::base::keys::DocumentKey;
 use crate::data::Data;
@@ -127,7 +127,14 @@ impl CollectionState {
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }
             Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => target,
-            Change::Fail(_) | Change::Miss | Change::MissTentatively => return false,
+            Change::Replicate(Replicated::Insert(document)) => {
+                return moves.iter().any(|moved| moved.keys.contains(&self.shard_key_of(document)));
+            }
+            Change::Replicate(replicated) => {
+                let key = replicated.only().and_then(|only| waybill_document::trusted(only).get_binary("key").ok());
+                return key.is_none_or(|key| moves.iter().any(|moved| moved.keys.contains(key.bytes)));
+            }
+            Change::Fail(_) | Change::Miss | Change::MissTentatively | Change::WriteAs(_) => return false,
             Change::Reserve(_) => return true,
         };
         let (Some(key), Ok(filter)) = (&self.shard_key, Filter::parse(trusted(&target.query.filter))) else {

@@ -1,6 +1,8 @@
 //! Serving the requests that are about no one collection's documents: global indexes, epochs, clocks and enrolment.
 
-use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Instant, Reply, Rule, VersionGate, request};
+use waybill_protocol::{
+    AbortReason, ClusterRequest, EPOCH_LEAD, GlobalRequest, Instant, Reply, Rule, VersionGate, request,
+};
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result};
@@ -36,6 +38,12 @@ pub(super) fn serve_cluster(
         }
         ClusterRequest::KnownGroups(request::KnownGroups(groups)) => {
             (Reply::Groups(known_groups::add(data, store, log, groups)?), Safety::Fresh)
+        }
+        ClusterRequest::ChangeMode(request) => {
+            if data.change_mode(log, request) {
+                txns.abort_all_open(env, log, waiters, AbortReason::ModeChanged);
+            }
+            (Reply::Mode(data.mode()), Safety::Fresh)
         }
         ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
             let version = version::raise(store, log, env.config().required_format, *at_least)?;

@@ -16,6 +16,7 @@ pub(crate) mod hot;
 mod insert;
 mod locking_read;
 mod read;
+mod replicate;
 mod rules;
 mod scan_job;
 mod sessions;

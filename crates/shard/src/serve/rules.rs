@@ -32,6 +32,8 @@ pub(super) enum Provenance {
     Restored,
     /// It is restored beside other writers, so it may share a key only with its twins, or where one of its sharers holds that.
     PutBack,
+    /// Another cluster has held it to every rule. Its transaction may give two documents one unique key for a while, but never at its end.
+    Replicated,
 }
 
 impl Provenance {
@@ -47,7 +49,7 @@ impl Provenance {
     fn origin(self) -> Origin {
         match self {
             Self::Written | Self::Rekeyed => Origin::Written,
-            Self::Restored | Self::PutBack => Origin::Restored,
+            Self::Restored | Self::PutBack | Self::Replicated => Origin::Restored,
         }
     }
 }
@@ -105,6 +107,7 @@ pub(super) fn checked_edit(
     let origin = provenance.origin();
     let (after, sharers) = after.map_or((None, Vec::new()), |after| (Some(after.body), after.sharers));
     let after = match after {
+        after if provenance == Provenance::Replicated => after,
         Some(after) if context.collection.cap.is_some() => {
             Some(super::capped::positioned(env, log, data, txns, origin, context, &before, &after)?)
         }
@@ -136,7 +139,7 @@ pub(super) fn checked_edit(
     for change in edit.entries.iter().filter(|change| change.unique) {
         txns.locks().check_free(LockKey::unique(&change.entry), context.attempt)?;
     }
-    let Some(after) = &edit.after else { return Ok(edit) };
+    let Some(after) = edit.after.as_ref().filter(|_| provenance != Provenance::Replicated) else { return Ok(edit) };
     // A key that the transaction took from this document earlier, and now gives back, is no change to the stored
     // entries; but it may have given that key to another document in between.
     let earlier = txns.own_writes(context.attempt).and_then(|own| own.edits.get(&edit.key));

@@ -73,9 +73,7 @@ impl Transactions {
         if self.losses.row.written_off.insert((lost, group_incarnation)) {
             // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the
             // old numbers are complete.
-            for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
-                self.abort_open(env, log, waiters, attempt, AbortReason::LossAccepted);
-            }
+            self.abort_all_open(env, log, waiters, AbortReason::LossAccepted);
             self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             for participant_list in &participant_lists {
                 self.note_in_doubt_after_loss(env, log, participant_list.attempt, &BTreeSet::from([lost]));
@@ -83,6 +81,12 @@ impl Transactions {
             log.append_record(keys::LOSSES, &self.losses.row);
         }
         participant_lists
+    }
+
+    pub(crate) fn abort_all_open(&mut self, env: &Env, log: &Log, waiters: &mut impl Waiters, reason: AbortReason) {
+        for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
+            self.abort_open(env, log, waiters, attempt, reason);
+        }
     }
 
     /// Does nothing unless the attempt is prepared here.

@@ -107,6 +107,11 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "readSnapshot" => Need::FormerCollection,
         "getPermit" => Need::Database(CreateCollection),
 
+        "standbyStatus" => Need::Cluster(Monitor),
+        "changeClusterMode" => Need::Cluster(ManageCluster),
+        "applyStandbyChanges" | "listStandbyRecords" => Need::Cluster(Restore),
+        "mergeStandbyOutcomes" | "settleStandbyOutcomes" => Need::Cluster(Restore),
+
         "configureFailPoint" => Need::Cluster(Test),
         _ => return None,
     })

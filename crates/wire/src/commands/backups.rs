@@ -43,12 +43,14 @@ pub(super) async fn note_backup(call: &mut Call<'_>) -> Result<()> {
 }
 
 /// `{listSnapshot: 1}` gives a cursor over the collections, views and users of the snapshot's time.
-/// `withTemporary` adds the collections that a `$out` was filling.
+/// `withTemporary` adds the collections that a `$out` was filling, and `onlyUsers` leaves all but users and roles out.
 pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let batching = listing_cursor_option(&mut call.arguments)?;
     let with_temporary = call.arguments.flag("withTemporary")?;
+    let only_users = call.arguments.flag("onlyUsers")?;
     call.finish_arguments()?;
-    let listing = operation.list_snapshot().await?;
+    let listing =
+        if only_users { operation.list_users_in_snapshot().await? } else { operation.list_snapshot().await? };
     let mut entries = operation.begin_listing();
     let temporary = listing.temporary.into_iter().filter(|_| with_temporary).map(|it| (it, true));
     for (listed, is_temporary) in listing.collections.into_iter().map(|it| (it, false)).chain(temporary) {
@@ -215,9 +217,13 @@ pub(super) async fn outline_outcomes(call: &mut Call<'_>, operation: &mut Operat
 }
 
 /// `{followOutcomes: "group"}` gives what has committed there, and from `resume` on only what has changed. With read concern snapshot,
-/// it gives all that may have by that time. Ask for `catalog` last.
+/// it gives all that may have by that time. Ask for `catalog` last. `fromNow` gives only a `resume` for what will change.
 pub(super) async fn follow_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let page = operation.follow_outcomes(call.subject()?, take_resume(call)?).await?;
+    let (group, is_from_now) = (call.subject()?, call.arguments.flag("fromNow")?);
+    let page = match take_resume(call)? {
+        None if is_from_now => operation.begin_following_outcomes(group).await?,
+        resume => operation.follow_outcomes(group, resume).await?,
+    };
     for (name, blocks) in [("certain", &page.certain), ("possible", &page.possible), ("packed", &page.packed)] {
         call.reply.array(name, blocks.iter().map(|block| block.as_bytes()), Writer::document);
     }

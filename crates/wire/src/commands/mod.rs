@@ -24,6 +24,7 @@ mod roles;
 mod sessions;
 mod sharding;
 mod sources;
+pub(crate) mod standby;
 mod statistics;
 mod testing;
 mod users;
@@ -195,6 +196,13 @@ commands! {
     "listDeletions": Other, admin, operation(backups::list_deletions);
     "releaseDeletions": Other, admin, operation(backups::release_deletions);
     "getPermit": Other, any, operation(backups::get_permit);
+
+    "standbyStatus": Other, admin, operation(standby::status);
+    "changeClusterMode": Other, admin, operation(standby::change_mode);
+    "applyStandbyChanges": Write, admin, operation(standby::apply_changes);
+    "listStandbyRecords": Read, admin, operation(standby::list_records);
+    "mergeStandbyOutcomes": Write, admin, operation(standby::merge_outcomes);
+    "settleStandbyOutcomes": Other, admin, operation(standby::settle_outcomes);
 
     "hello": Handshake, any, direct(handshake::hello);
     "isMaster" | "ismaster": Handshake, any, direct(handshake::hello);

@@ -16,17 +16,17 @@ const PACKS_PER_DOCUMENT: usize = 15;
 pub(super) struct MergedBlocks(BTreeMap<(SessionId, u64), Vec<(Pack, bool)>>);
 
 #[derive(Clone, Copy, Default)]
-struct Block {
-    certain: Numbers,
+pub(in crate::backup) struct Block {
+    pub(in crate::backup) certain: Numbers,
     /// These include the certain ones.
-    possible: Numbers,
+    pub(in crate::backup) possible: Numbers,
 }
 
 /// A number is in both if one group has committed it for a transaction, and another for a retryable write.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Numbers {
-    transactions: Bitmap,
-    writes: Bitmap,
+pub(in crate::backup) struct Numbers {
+    pub(in crate::backup) transactions: Bitmap,
+    pub(in crate::backup) writes: Bitmap,
 }
 
 impl MergedBlocks {
@@ -89,12 +89,12 @@ fn merge(
 }
 
 impl Numbers {
-    fn add(&mut self, fates: &Fates) {
+    pub(in crate::backup) fn add(&mut self, fates: &Fates) {
         self.transactions = self.transactions | fates.committed & !fates.written;
         self.writes = self.writes | fates.committed & fates.written;
     }
 
-    fn to_document(self, (session, first): (SessionId, u64)) -> RawDocumentBuf {
+    pub(in crate::backup) fn to_document(self, (session, first): (SessionId, u64)) -> RawDocumentBuf {
         let (bits, written) = (self.transactions | self.writes, self.writes & !self.transactions);
         let [session, bits, written] = [session.0.to_vec(), bits.to_vec(), written.to_vec()]
             .map(|bytes| Binary { subtype: BinarySubtype::Generic, bytes });

@@ -114,7 +114,7 @@ pub(super) fn read_listing(archive: &Archive, segment: &Segment) -> Result<Listi
 }
 
 /// As its events give it. A view has none.
-pub(super) fn id_of(listed: &Listed) -> Option<u64> {
+pub(in crate::backup) fn id_of(listed: &Listed) -> Option<u64> {
     listed.identity.as_ref()?.split_once('.')?.1.parse().ok()
 }
 

@@ -53,7 +53,7 @@ pub(super) fn time_of(event: &RawDocument) -> Result<Timestamp> {
 }
 
 /// Its id, which no rename changes and no other collection ever has. Absent for a view or a database.
-pub(super) fn collection_of(event: &RawDocument) -> Option<u64> {
+pub(in crate::backup) fn collection_of(event: &RawDocument) -> Option<u64> {
     Some(u64::from_be_bytes(*event.get_binary("collectionUUID").ok()?.bytes.last_chunk()?))
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use bson::spec::BinarySubtype;
 use bson::{Document, RawBinaryRef, RawDocument, Timestamp, cstr};
-use waybill_document::{field, show};
+use waybill_document::{Version, field, show};
 
 use super::buckets::{hash_of_id, hashes_in};
 use super::catalog::{self, collections_at, users_and_roles_at};
@@ -20,7 +20,6 @@ use super::layout::{Archive, Segment};
 use super::moment::{Moment, RestorePoint};
 use super::outcomes::write_outcomes;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
-use super::update::Version;
 use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
 use crate::backup::folder::Folder;

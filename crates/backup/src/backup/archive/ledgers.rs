@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
-use bson::{RawBinaryRef, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{RawBinaryRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use data_encoding::HEXLOWER;
 use parking_lot::Mutex;
 use waybill_client::Deployment;
@@ -18,14 +18,14 @@ use crate::client::{ADMIN, Client, Courier, documents};
 use crate::definition::count_in;
 use crate::threads::{Failure, share};
 
-const CATALOG: &str = "catalog";
+pub(in crate::backup) const CATALOG: &str = "catalog";
 
 /// What the cluster says of all its outcomes at once.
-pub(super) struct Outline {
-    groups: Vec<String>,
+pub(in crate::backup) struct Outline {
+    pub(in crate::backup) groups: Vec<String>,
     pub(super) harm: Harm,
     /// Only at a time: those that are needed to read the others.
-    pub(super) documents: Vec<RawDocumentBuf>,
+    pub(in crate::backup) documents: Vec<RawDocumentBuf>,
 }
 
 /// Outcomes that have been stored. A group that has no bookmark in it is listed whole.
@@ -53,7 +53,7 @@ type Writers<'a> = [(&'static str, Mutex<ChunkWriter<'a>>); 5];
 
 impl Outline {
     /// Nothing until the cluster's upgrade to format 32 is finalised.
-    pub(super) fn fetch(client: &mut Client, time: Option<Timestamp>) -> Result<Option<Self>> {
+    pub(in crate::backup) fn fetch(client: &mut Client, time: Option<Timestamp>) -> Result<Option<Self>> {
         let mut command = rawdoc! {"outlineOutcomes": 1};
         time.into_iter().for_each(|time| command.append(cstr!("readConcern"), at(time)));
         let reply = client.run_if_known(ADMIN, &command)?;
@@ -87,9 +87,15 @@ impl LedgerReader {
         let follow = |(): &mut (), (place, group): &(usize, &str), failure: &Failure| {
             let kept = self.clients.lock().remove(*group);
             let client = kept.unwrap_or_else(|| Courier::start(self.deployment.clone(), *place));
-            let bookmark =
-                follow_group(&client, group, listing.bookmarks.get(*group), time, &writers, &relistings, failure)
-                    .with_context(|| format!("cannot list the outcomes of {group}"))?;
+            let bookmark = follow_outcomes(&client, group, listing.bookmarks.get(*group), time, |reply| {
+                for (name, writer) in &writers {
+                    let records = documents(reply, name)?;
+                    writer.lock().extend(&records)?;
+                }
+                let relisting = reply.get_binary("relisting").map(|it| (group.to_string(), HEXLOWER.encode(it.bytes)));
+                relistings.lock().extend(relisting);
+                failure.check()
+            })?;
             self.clients.lock().extend(bookmark.is_some().then(|| (group.to_string(), client)));
             Ok(bookmark.map(|bookmark| (group.to_string(), bookmark)))
         };
@@ -119,15 +125,13 @@ impl LedgerReader {
     }
 }
 
-/// Gives the next bookmark, or nothing if the group has been removed.
-fn follow_group(
+/// Passes on each reply. Gives the next bookmark, or nothing if the group has been removed.
+pub(in crate::backup) fn follow_outcomes(
     client: &Courier,
     group: &str,
     bookmark: Option<&String>,
     time: Option<Timestamp>,
-    writers: &Writers,
-    relistings: &Mutex<Bookmarks>,
-    failure: &Failure,
+    mut visit: impl FnMut(&RawDocument) -> Result<()>,
 ) -> Result<Option<String>> {
     let mut bookmark = bookmark.map(|digits| HEXLOWER.decode(digits.as_bytes())).transpose()?;
     loop {
@@ -136,16 +140,11 @@ fn follow_group(
         if let Some(bytes) = &bookmark {
             command.append(cstr!("resume"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes });
         }
-        let reply = client.run(command)?;
-        for (name, writer) in writers {
-            let records = documents(&reply, name)?;
-            writer.lock().extend(&records)?;
-        }
-        relistings.lock().extend(reply.get_binary("relisting").map(|it| (group.to_owned(), HEXLOWER.encode(it.bytes))));
+        let reply = client.run(command).with_context(|| format!("cannot list the outcomes of {group}"))?;
+        visit(&reply)?;
         bookmark = reply.get_binary("resume").ok().map(|it| it.bytes.to_vec());
         if !reply.get_bool("hasMore")? {
             return Ok(bookmark.map(|bytes| HEXLOWER.encode(&bytes)));
         }
-        failure.check()?;
     }
 }

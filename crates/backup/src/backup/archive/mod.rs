@@ -40,10 +40,14 @@ mod patrol;
 mod sharing;
 mod store;
 mod stream;
-mod update;
 
 pub(super) use base::Pace;
+pub(super) use blocks::{Block, Numbers};
+pub(super) use catalog::id_of;
+pub(super) use events::collection_of;
 pub(super) use fold::fold;
 pub(super) use follow::FollowArgs;
 pub(super) use layout::Archive;
+pub(super) use ledgers::{CATALOG, Outline, follow_outcomes};
 pub(super) use moment::Moment;
+pub(super) use outcomes::{session_prefix, start_of};

@@ -213,7 +213,7 @@ fn places_of(ids: &Ids, (session, first): (SessionId, u64), bytes: usize) -> imp
 }
 
 /// Its session, and its first number.
-pub(super) fn start_of(block: &RawDocument) -> Result<(SessionId, u64)> {
+pub(in crate::backup) fn start_of(block: &RawDocument) -> Result<(SessionId, u64)> {
     Ok((session_in(block, "session")?, block.get_i64("first")?.cast_unsigned()))
 }
 
@@ -229,7 +229,7 @@ pub(super) fn restated(prefix: &str, is_certain: bool, blocks: RawArrayBuf) -> R
     rawdoc! {"_id": format!("{prefix}.{}", &digest[..32]), "certain": is_certain, "blocks": blocks}
 }
 
-pub(super) fn session_prefix(session: SessionId) -> String {
+pub(in crate::backup) fn session_prefix(session: SessionId) -> String {
     format!("s.{}", hex(&session.with_tag(0).0))
 }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bson::rawdoc;
 
+pub(super) use self::plan::Part;
 use self::plan::Plan;
 use self::publishing::publish;
 use self::staging::Staging;

@@ -26,10 +26,10 @@ pub(super) struct Plan<'a> {
 }
 
 /// One collection of the backup.
-pub(super) struct Part<'a> {
-    pub(super) real: Definition,
-    pub(super) staged: Definition,
-    pub(super) collection: &'a Collection,
+pub(in crate::backup) struct Part<'a> {
+    pub(in crate::backup) real: Definition,
+    pub(in crate::backup) staged: Definition,
+    pub(in crate::backup) collection: &'a Collection,
 }
 
 impl<'a> Plan<'a> {
@@ -117,7 +117,7 @@ impl<'a> Plan<'a> {
 }
 
 impl Part<'_> {
-    pub(super) fn create(&self, client: &mut Client, zone_ranges: &ZoneRanges) -> Result<()> {
+    pub(in crate::backup) fn create(&self, client: &mut Client, zone_ranges: &ZoneRanges) -> Result<()> {
         let Self { real, staged, collection } = self;
         let ranges = zone_ranges.get(&real.namespace()).map_or(&[][..], Vec::as_slice);
         let is_zoned = !ranges.is_empty() && real.shard_key.is_some();

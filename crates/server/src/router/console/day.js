@@ -6,9 +6,10 @@ import { DAY, plot } from "./plot.js";
 // A daily backup, and time for it to finish.
 const BACKUP_OVERDUE_MS = 36 * 3_600_000;
 const ARCHIVE_OVERDUE_MS = 60_000;
+const STANDBY_OVERDUE_MS = 30_000;
 const TROUBLES_SHOWN = 200;
 
-export function showDay({ minutes, troubles, knows_backup, last_backup_unix_ms, archived_unix_ms }, now) {
+export function showDay({ minutes, troubles, knows_backup, last_backup_unix_ms, archived_unix_ms, standby }, now) {
   const field = (name, tone, key) => ({ name, tone, value: (minute) => minute[key] });
   const draw = (id, series, isLogarithmic) => plot(byId(id), minutes, series, { isLogarithmic, scale: DAY });
   draw("day-throughput", [field("reads", "reads", "reads_per_s"), field("write statements", "writes", "statements_per_s"),
@@ -23,6 +24,14 @@ export function showDay({ minutes, troubles, knows_backup, last_backup_unix_ms, 
   Object.assign(byId("backup"), { hidden: !knows_backup, className: `pill ${age > BACKUP_OVERDUE_MS ? "warn" : ""}`, textContent: words });
   const lag = Math.max(1000, now - archived_unix_ms);
   Object.assign(byId("archive"), { hidden: !archived_unix_ms, className: `pill ${lag > ARCHIVE_OVERDUE_MS ? "warn" : ""}`, textContent: `Archive ${duration(lag)} behind` });
+  const isAmiss = standby?.state !== "following" || standby.lag_ms > STANDBY_OVERDUE_MS;
+  Object.assign(byId("standby"), { hidden: !standby, className: `pill ${isAmiss ? "warn" : ""}`, textContent: standby ? describeStandby(standby) : "" });
+}
+
+function describeStandby({ state, lag_ms }) {
+  if (state === "stopped") return "Read-only: handed over to its standby";
+  const lag = lag_ms === null ? "" : `, ${duration(Math.max(1000, lag_ms))} behind`;
+  return `Standby: ${state}${lag}`;
 }
 
 // Outages come first, so that a member that came and went all night does not bury one.

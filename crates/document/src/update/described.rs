@@ -6,18 +6,17 @@
 //! Format 30 also described changes to fields that share a name, by a path that may not say which is meant. Such a field is left
 //! as it was, and the result is marked, so that one document neither stops a restore nor comes back wrong in silence.
 
-use anyhow::{Context, Result};
 use bson::spec::ElementType;
-use bson::{RawDocument, RawDocumentBuf};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use hashlink::LinkedHashMap;
 
-use crate::client::documents;
-use crate::definition::count_in;
+use crate::{Code, Error, Result};
 
-pub(super) struct Version {
-    pub(super) document: RawDocumentBuf,
+/// A document to which change events are being applied.
+pub struct Version {
+    pub document: RawDocumentBuf,
     /// Some change to it could not be applied.
-    pub(super) is_in_doubt: bool,
+    pub is_in_doubt: bool,
 }
 
 /// What becomes of one value.
@@ -37,17 +36,23 @@ struct Edit<'a> {
 type Value<'a> = (ElementType, &'a [u8]);
 
 impl Version {
-    pub(super) fn of(document: &RawDocument) -> Self {
+    pub fn of(document: &RawDocument) -> Self {
         Self { document: document.to_owned(), is_in_doubt: false }
     }
 
-    pub(super) fn update(&mut self, description: &RawDocument) -> Result<()> {
+    pub fn update(&mut self, description: &RawDocument) -> Result<()> {
         let mut edit = Edit::default();
         for path in description.get_array("removedFields")? {
-            edit.at(path?.as_str().context("a malformed path")?).is_removed = true;
+            edit.at(path?.as_str().ok_or_else(malformed)?).is_removed = true;
         }
-        for array in documents(description, "truncatedArrays")? {
-            edit.at(array.get_str("field")?).length = Some(count_in(array, "newSize")?.try_into()?);
+        for array in description.get_array("truncatedArrays")? {
+            let array = array?.as_document().ok_or_else(malformed)?;
+            let length = match array.get("newSize")? {
+                Some(RawBsonRef::Int32(length)) => usize::try_from(length).ok(),
+                Some(RawBsonRef::Int64(length)) => usize::try_from(length).ok(),
+                _ => None,
+            };
+            edit.at(array.get_str("field")?).length = Some(length.ok_or_else(malformed)?);
         }
         for field in fields(description.get_document("updatedFields")?) {
             let (path, value) = field?;
@@ -100,10 +105,14 @@ impl<'a> Edit<'a> {
             *is_in_doubt |= edit.paths > 1 || edit.replacement.is_some() && !edit.within.is_empty();
         }
         out.push(0);
-        let length = u32::try_from(out.len() - start)?;
+        let length = u32::try_from(out.len() - start).map_err(|_| malformed())?;
         out[start..start + 4].copy_from_slice(&length.to_le_bytes());
         Ok(())
     }
+}
+
+fn malformed() -> Error {
+    Error::new(Code::BadValue, "a malformed updateDescription")
 }
 
 fn fields(document: &RawDocument) -> impl Iterator<Item = Result<(&str, Value<'_>)>> {

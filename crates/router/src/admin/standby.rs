@@ -1,0 +1,228 @@
+//! Changing the cluster's mode, and the *records* in which a standby's follower keeps all that it must not forget.
+//!
+//! Invariant: a record changes only in the follower's transaction, so the checkpoint is never ahead of the documents or behind them.
+//! Routers read three of them, for the status. Only `waybill standby` knows the rest.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bson::{DateTime, RawDocumentBuf, cstr, rawdoc};
+use waybill_catalog::SystemCollection::{Collections, Settings};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{
+    Change, ClusterMode, Document, GroupId, ModeKind, Query, Target, Term, VersionGate, Writer, request,
+};
+
+use super::Admin;
+use crate::ddl::in_use;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, Operations, perform};
+use crate::routing::catalog_update;
+use crate::write::Applied;
+
+/// Every record's `_id` begins so.
+const PREFIX: &str = "standby.";
+const CHECKPOINT: &str = "standby.checkpoint";
+const COPY: &str = "standby.copy";
+const SOURCE: &str = "standby.source";
+const PAGE_RECORDS: u64 = 256;
+const PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StandbyState {
+    /// It has never been a standby, and has not handed over to one.
+    None,
+    /// It may hold an earlier copy meanwhile.
+    Copying,
+    Following,
+    Promoting,
+    Promoted,
+    /// It has handed over to its standby.
+    Stopped,
+}
+
+#[derive(Debug)]
+pub struct StandbyStatus {
+    pub mode: ClusterMode,
+    pub state: StandbyState,
+    /// The source's cluster time that it holds all of, and a date before which no write that it lacks was acknowledged.
+    pub consistent: Option<(bson::Timestamp, DateTime)>,
+    /// How far it is behind the source, until it is promoted.
+    pub lag: Option<Duration>,
+    /// The source's hosts.
+    pub source: Option<String>,
+}
+
+impl StandbyState {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Copying => "copying",
+            Self::Following => "following",
+            Self::Promoting => "promoting",
+            Self::Promoted => "promoted",
+            Self::Stopped => "stopped",
+        }
+    }
+}
+
+impl Admin {
+    pub async fn standby_status(&self, limit: Option<Duration>) -> Result<StandbyStatus> {
+        Ok(self.time_limit(limit).apply(pin!(self.read_standby_status())).await?)
+    }
+
+    async fn read_standby_status(&self) -> Result<StandbyStatus, Cause> {
+        let mode = self.cluster_mode().await?;
+        let records = match mode.serial {
+            0 => Vec::new(),
+            _ => self.read_catalog(Settings, rawdoc! { "_id": { "$in": [CHECKPOINT, COPY, SOURCE] } }).await?,
+        };
+        let record = |id| records.iter().map(|it| trusted(it)).find(|it| it.get_str("_id").is_ok_and(|it| it == id));
+        let was_promoted = record(CHECKPOINT).is_some_and(|it| it.get_bool("promoted").unwrap_or(false));
+        // A cluster that has been emptied, and follows again, has its former records for a moment.
+        let checkpoint = record(CHECKPOINT).filter(|_| !was_promoted || mode.kind != ModeKind::Standby);
+        let state = match mode.kind {
+            ModeKind::Standby if checkpoint.is_none() || record(COPY).is_some() => StandbyState::Copying,
+            ModeKind::Standby => StandbyState::Following,
+            ModeKind::Promoting => StandbyState::Promoting,
+            ModeKind::Writable if was_promoted => StandbyState::Promoted,
+            ModeKind::Writable => StandbyState::None,
+            ModeKind::Stopped => StandbyState::Stopped,
+        };
+        let consistent =
+            checkpoint.and_then(|it| Some((it.get_timestamp("time").ok()?, it.get_datetime("date").ok()?)));
+        let reached = checkpoint.filter(|_| mode.is_standby()).and_then(|it| it.get_datetime("reached").ok());
+        let lag = reached.map(|date| self.date().saturating_duration_since(date));
+        let source = record(SOURCE).and_then(|it| it.get_str("hosts").ok()).map(str::to_owned);
+        Ok(StandbyStatus { mode, state, consistent, lag, source })
+    }
+
+    /// What stands against changing from one kind of mode to another.
+    async fn obstacle(&self, from: ModeKind, to: ModeKind) -> Result<Option<&'static str>, Cause> {
+        use ModeKind::{Promoting, Standby, Stopped, Writable};
+        Ok(match (from, to) {
+            (Writable, Stopped) | (Standby, Standby | Promoting) | (Promoting, Promoting) => None,
+            (Writable | Stopped, Standby) => (!self.read_catalog_page(Collections, in_use(), 1).await?.is_empty())
+                .then_some("this cluster has collections, and only an empty one can become a standby"),
+            (Standby | Promoting, Writable) => {
+                let checkpoint = self.read_catalog(Settings, rawdoc! { "_id": CHECKPOINT }).await?.pop();
+                (checkpoint.is_some_and(|it| !trusted(&it).get_bool("promoted").unwrap_or(false)))
+                    .then_some("only `waybill standby promote` can open a standby that holds a copy")
+            }
+            (Promoting, Standby) => {
+                Some("this standby's promotion has begun; finish it with `waybill standby promote`")
+            }
+            (Standby | Promoting, Stopped) => Some("this cluster is a standby itself"),
+            (Stopped, _) => Some("this cluster has handed over to its standby, for good"),
+            (Writable, _) => Some("this cluster is no standby"),
+        })
+    }
+}
+
+impl Operation {
+    /// From here on, this command changes the catalog only while the cluster's mode admits the writer.
+    pub fn write_as(&mut self, writer: Writer) {
+        self.worker = Operations::of(&self.worker.writing_as(writer));
+    }
+
+    pub async fn cluster_mode(&mut self) -> Result<ClusterMode> {
+        perform!(self, self.worker.cluster_mode())
+    }
+
+    /// Changes the mode from the one with the serial `from`, and returns once every group has the new one. It may be repeated.
+    pub async fn change_cluster_mode(&mut self, from: u64, to: ClusterMode) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let admin = Admin::of(&self.worker);
+            if !admin.is_open(VersionGate::STANDBYS).await? {
+                let message = "a standby needs both clusters to have a group, and their upgrades to be finalised";
+                return Err(Cause::new(Code::IllegalOperation, message));
+            }
+            // A source that has lost a group must still stop the others, so only a new follower waits for all of them first.
+            let mut held =
+                if to.kind == ModeKind::Standby { admin.spread_mode().await? } else { admin.cluster_mode().await? };
+            if held.serial == from && held != to {
+                if let Some(obstacle) = admin.obstacle(held.kind, to.kind).await? {
+                    return Err(Cause::new(Code::IllegalOperation, obstacle));
+                }
+                held = admin.call(GroupId::CATALOG, request::ChangeMode { to, only_from: Some(from) }, None).await?;
+            }
+            if held != to || admin.spread_mode().await? != to {
+                return Err(Cause::new(Code::FollowerFenced, "someone else has changed the cluster's mode meanwhile"));
+            }
+            Ok(())
+        })
+    }
+
+    /// A number that rises whenever a group is lost, or has an old disk vouched for. A standby then lacks some of what it had applied.
+    pub async fn count_damage(&mut self) -> Result<u64> {
+        perform!(self, async {
+            let worker = &self.worker;
+            let groups = Vec::from_iter(worker.load_groups().await?.iter().map(|it| it.id).chain([GroupId::CATALOG]));
+            // Their answers give their terms. One that is silent is judged by the last that this router has heard.
+            let probes = worker.call_each(&groups, |_| request::FreshnessProbe).all();
+            worker.until(worker.now().instant + Duration::from_secs(1), pin!(probes)).await;
+            let losses: u32 = worker.directory().losses().iter().map(|(_, count)| count).sum();
+            Ok(u64::from(losses) + groups.iter().map(|&group| worker.term(group).0 / Term::ERA_GAP).sum::<u64>())
+        })
+    }
+
+    /// One page of those whose `_id`s begin with `prefix` and are above `after`. It is empty at the end.
+    pub async fn list_standby_records(&mut self, prefix: &str, after: &str) -> Result<Vec<Document>> {
+        perform!(self, async {
+            let range = rawdoc! { "$gte": checked(prefix)?, "$gt": after, "$lt": format!("{prefix}\u{10FFFF}") };
+            let (mut page, mut bytes) =
+                (self.worker.read_catalog_page(Settings, rawdoc! { "_id": range }, PAGE_RECORDS).await?, 0);
+            page.retain(|record| {
+                let before = bytes;
+                bytes += record.len();
+                before < PAGE_BYTES
+            });
+            Ok(page)
+        })
+    }
+
+    /// Only in a transaction. One that has a `step` replaces only the record of the step before.
+    pub async fn change_standby_records(&mut self, follower: u64, kept: &[Document], forgotten: &[&str]) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let mut changes = Vec::new();
+            for id in forgotten {
+                let filter = rawdoc! { "_id": checked(id)? }.into_bytes().into();
+                let target = Target { query: Query { filter, sort: None, hint: None }, only: None };
+                changes.push(Change::Delete { target, image: false });
+            }
+            for record in kept.iter().map(|it| trusted(it)) {
+                let mut filter = rawdoc! { "_id": checked(record.get_str("_id")?)? };
+                record
+                    .get_i64("step")
+                    .into_iter()
+                    .for_each(|step| filter.append(cstr!("step"), step.saturating_sub(1)));
+                changes.push(upsert(filter, record.to_owned()));
+            }
+            for result in self.write_catalog_as(Writer::Follower(follower), Settings, changes).await? {
+                Applied::from_result(result).map_err(|cause| match cause.code {
+                    Code::DuplicateKey => {
+                        Cause::new(Code::FollowerFenced, "the standby is not at the step before this")
+                    }
+                    _ => cause,
+                })?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// It fails with `DuplicateKey` if the document is there and does not match.
+pub(super) fn upsert(filter: RawDocumentBuf, replacement: RawDocumentBuf) -> Change {
+    let mut change = catalog_update(filter, replacement, true);
+    if let Change::Update { image, .. } = &mut change {
+        *image = None;
+    }
+    change
+}
+
+fn checked(id: &str) -> Result<&str, Cause> {
+    let refusal = || Cause::new(Code::BadValue, format!("the _id of a standby's record begins with '{PREFIX}'"));
+    id.starts_with(PREFIX).then_some(id).ok_or_else(refusal)
+}

@@ -1,0 +1,57 @@
+//! The cluster's mode, which says whether it is a standby or has handed over to one. The catalog's group has the last word on it.
+//!
+//! Invariant: no router caches the mode. Groups enforce it, the catalog's too: a change there names the `Writer` that it is made for.
+
+use waybill_protocol::{ClusterMode, GroupId, VersionGate, Writer, request};
+
+use super::{Routing, Terms};
+use crate::error::Cause;
+
+impl Routing {
+    /// The same core, for work whose changes to the catalog are made only while the mode admits this writer.
+    pub(crate) fn writing_as(&self, writer: Writer) -> Self {
+        self.on(Terms { writer: Some(writer), ..self.terms.clone() })
+    }
+
+    /// For what any write may do in passing, such as creating its collection.
+    pub(crate) fn writing_for_someone(&self) -> Self {
+        self.writing_as(self.writer().unwrap_or(Writer::Client))
+    }
+
+    pub(crate) fn writer(&self) -> Option<Writer> {
+        self.terms.writer
+    }
+
+    pub(crate) async fn cluster_mode(&self) -> Result<ClusterMode, Cause> {
+        if !self.is_open(VersionGate::STANDBYS).await? {
+            return Ok(ClusterMode::default());
+        }
+        self.call(GroupId::CATALOG, request::ChangeMode::default(), None).await
+    }
+
+    /// For a group that is joining, or has been vouched for. It is listed already, so it hears of any later change as the others do.
+    pub(crate) async fn pass_on_mode(&self, group: GroupId) -> Result<(), Cause> {
+        let to = self.cluster_mode().await?;
+        if to != ClusterMode::default() {
+            self.call(group, request::ChangeMode { to, only_from: None }, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every group has the latest mode that any has. That is the catalog's, unless an old disk of it was vouched for.
+    pub(crate) async fn spread_mode(&self) -> Result<ClusterMode, Cause> {
+        let mut to = self.cluster_mode().await?;
+        loop {
+            let listed = self.load_groups().await?;
+            let groups = Vec::from_iter(listed.iter().map(|group| group.id).chain([GroupId::CATALOG]));
+            let (mut calls, mut latest) =
+                (self.call_each(&groups, |_| request::ChangeMode { to, only_from: None }), to);
+            while let Some((_, held)) = calls.next().await {
+                latest = std::cmp::max_by_key(latest, held?, |mode| mode.serial);
+            }
+            if std::mem::replace(&mut to, latest) == latest {
+                return Ok(to);
+            }
+        }
+    }
+}

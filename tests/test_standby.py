@@ -1,0 +1,371 @@
+"""`waybill standby`: what a standby holds, what it refuses, and what a promotion makes of it."""
+
+import contextlib
+import datetime
+import json
+import signal
+import threading
+from collections.abc import Iterator
+from subprocess import Popen
+
+import pytest
+from bson import Int64
+from harness import Cluster, eventually, fails, shard, status, transaction_id
+from pymongo import MongoClient
+from pymongo.errors import PyMongoError
+from tools import awkward_documents, contents, definition, finish, started, wait_for, waybill
+
+from drills.launcher import paused
+
+WRITES_BLOCKED, OUTCOME_UNKNOWN, TOO_OLD = 371, 900021, 225
+ACCOUNTS, BALANCE = 40, 100
+
+
+class Pair:
+    """A source and a cluster that is to be its standby."""
+
+    def __init__(self, source: Cluster, standby: Cluster):
+        self.source, self.standby = source, standby
+        self.near, self.far = MongoClient(source.uri), MongoClient(standby.uri)
+
+    @classmethod
+    @contextlib.contextmanager
+    def running(cls, source_groups: int, standby_groups: int) -> Iterator["Pair"]:
+        with Cluster.running(source_groups) as source, Cluster.running(standby_groups) as standby:
+            pair = cls(source, standby)
+            with pair.near, pair.far:
+                yield pair
+
+    def follow_command(self) -> list[str]:
+        return ["standby", "follow", "--from", self.source.uri, "--to", self.standby.uri, "--every-s=0.05"]
+
+    @contextlib.contextmanager
+    def following(self) -> Iterator[Popen]:
+        with started(*self.follow_command()) as follower:
+            wait_for(follower, "the standby has reached")
+            yield follower
+
+    def status(self) -> dict:
+        return json.loads(waybill("standby", "status", "--uri", self.standby.uri, "--json"))
+
+    def catch_up(self) -> None:
+        now = self.near.admin.command("holdSnapshot")["atClusterTime"]
+        eventually(lambda: self.far.admin.command("standbyStatus")["consistentTime"] >= now, "the standby has caught up")
+
+    def promote(self, *flags: str) -> dict:
+        lines = waybill("standby", "promote", "--uri", self.standby.uri, "--json", *flags).splitlines()
+        return json.loads(lines[0])
+
+    def lose_source(self) -> None:
+        self.source.expects_dead = {process["name"] for process in self.source.processes()}
+        self.source.kill(*self.source.expects_dead)
+
+    def assert_alike(self) -> None:
+        assert everything(self.far) == everything(self.near)
+
+
+def everything(client: MongoClient) -> dict:
+    """Each collection's options, indexes, shard key and very bytes; each view; and the users and roles."""
+    keys = {entry["_id"]: entry["key"] for entry in client.config.collections.find()}
+    found: dict = {}
+    for database in (client[name] for name in client.list_database_names() if name != "config"):
+        for listed in database.list_collections():
+            collection = database[listed["name"]]
+            defined = listed["options"] if listed["type"] == "view" else definition(collection)
+            found[collection.full_name] = (defined, keys.get(collection.full_name), contents(collection))
+    users = client.admin.command("usersInfo", {"forAllDBs": True}, showCredentials=True)["users"]
+    found["users"] = sorted((user["_id"], str(user["roles"]), str(user["credentials"])) for user in users)
+    found["roles"] = client.shop.command("rolesInfo", 1, showPrivileges=True)["roles"]
+    return found
+
+
+def transfer(client: MongoClient, payer: int, payee: int) -> dict:
+    """Gives the transaction's ID, and `{lsid, txnNumber}` with which to repeat it."""
+    with client.start_session() as session:
+
+        def move(session) -> None:
+            client.bank.accounts.update_one({"_id": payer}, {"$inc": {"balance": -1, "moves": 1}}, session=session)
+            client.bank.accounts.update_one({"_id": payee}, {"$inc": {"balance": 1}}, session=session)
+
+        session.with_transaction(move)
+        return transaction_id(session)
+
+
+def open_accounts(client: MongoClient) -> None:
+    shard(client.bank.accounts).insert_many({"_id": number, "balance": BALANCE, "moves": 0} for number in range(ACCOUNTS))
+
+
+@contextlib.contextmanager
+def repeating(work, threads: int = 1) -> Iterator[list]:
+    """Yields the results so far. A thread stops at an error from the server, and any other fails the test."""
+    results, failures, done = [], [], threading.Event()
+
+    def repeat(number: int) -> None:
+        try:
+            while not done.is_set():
+                results.append(work(number + len(results)))
+        except PyMongoError:
+            pass
+        except BaseException as failure:
+            failures.append(failure)
+
+    workers = [threading.Thread(target=repeat, args=(number,)) for number in range(threads)]
+    for worker in workers:
+        worker.start()
+    try:
+        yield results
+    finally:
+        done.set()
+        for worker in workers:
+            worker.join()
+    assert not failures
+
+
+def moves_in(client: MongoClient) -> int:
+    accounts = list(client.bank.accounts.find())
+    assert sum(account["balance"] for account in accounts) == ACCOUNTS * BALANCE, "it shows half of a transaction"
+    return sum(account["moves"] for account in accounts)
+
+
+def fill(database) -> None:
+    """Collections with every kind of rule."""
+    shard(database.odd).insert_many(awkward_documents())
+    database.create_collection("log", capped=True, size=1 << 20, max=5).insert_many({"_id": -number} for number in range(8))
+    database.create_collection("names", collation={"locale": "en", "strength": 2}).create_index("name", unique=True)
+    database.names.insert_many([{"_id": "a", "name": "Ann"}, {"_id": "b", "name": "Bob"}])
+    database.checked.insert_one({"_id": 0, "weight": -1})
+    database.command("collMod", "checked", validator={"weight": {"$gt": 0}})
+    database.create_collection("readings", timeseries={"timeField": "at", "metaField": "probe"})
+    database.readings.insert_one({"at": datetime.datetime(2027, 1, 1), "probe": {"b": 1, "a": 2}})
+    database.create_collection("heavy", viewOn="checked", pipeline=[{"$match": {"weight": {"$gt": 5}}}])
+    shard(database.parcels, {"to.city": 1, "size": 1})
+    database.client.admin.command("split", database.parcels.full_name, middle={"to.city": "m", "size": 0})
+    database.parcels.insert_many({"_id": city, "to": {"city": city}, "size": 1, "scans": [1, 2, 3]} for city in "aqz")
+
+
+def change(database) -> None:
+    """Writes that would trip an applier which held them to the rules, one at a time."""
+    client = database.client
+    with client.start_session() as session, session.start_transaction():
+        for key, name in [("a", "spare"), ("b", "ann"), ("a", "BOB")]:
+            database.names.update_one({"_id": key}, {"$set": {"name": name}}, session=session)
+        database.made_in_transaction.insert_one({"_id": 1}, session=session)
+    database.log.insert_many({"_id": number} for number in range(1, 4))
+    database.log.update_one({"_id": 3}, {"$set": {"seen": True}})
+    database.checked.insert_one({"_id": 1, "weight": -2}, bypass_document_validation=True)
+    database.odd.update_many({}, {"$set": {"z.y": 1, "a": [1]}})
+    database.odd.replace_one({"_id": 3}, {"replaced": True})
+    database.odd.delete_one({"_id": 4})
+    database.odd.insert_one({"_id": 4})
+    database.parcels.update_one({"to.city": "a", "size": 1}, {"$set": {"to.city": "y"}, "$pop": {"scans": 1}})
+    database.parcels.update_one({"to.city": "q", "size": 1}, {"$pop": {"scans": 1}, "$unset": {"nothing": 1}})
+    database.parcels.delete_one({"to.city": "z", "size": 1})
+    database.readings.insert_one({"at": datetime.datetime(2027, 1, 2), "probe": {"b": 1, "a": 2}})
+
+
+def redefine(database) -> None:
+    database.odd.create_index("a")
+    database.odd.create_index("z.y", name="doomed")
+    database.odd.drop_index("doomed")
+    database.command("collMod", "odd", index={"name": "a_1", "hidden": True})
+    database.command("collMod", "checked", validationLevel="moderate")
+    database.command("collMod", "heavy", viewOn="checked", pipeline=[])
+    database.checked.aggregate([{"$out": "gathered"}])
+    database.gathered.rename("made_in_transaction", dropTarget=True)
+    database.made_in_transaction.insert_one({"_id": "after the rename"})
+    database.gone.insert_one({})
+    database.gone.drop()
+    database.gone.insert_one({"_id": "another of the name"})
+    database.client.admin.command("shardCollection", database.gone.full_name, key={"_id": 1})
+    database.client.elsewhere.things.insert_one({})
+    database.client.drop_database("elsewhere")
+
+
+def test_it_holds_what_the_source_does_and_takes_no_writes_of_its_own():
+    with Pair.running(3, 2) as pair:
+        near, far = pair.near, pair.far
+        far.own.things.insert_one({})
+        assert "only an empty one" in waybill(*pair.follow_command(), succeeds=False)
+        assert "no standby" in waybill("standby", "promote", "--uri", pair.standby.uri, succeeds=False)
+        assert far.own.things.count_documents({}) == 1
+        far.drop_database("own")
+
+        fill(near.copied)
+        near.shop.command("createRole", "clerk", privileges=[], roles=["read"])
+        near.shop.command("createUser", "ann", pwd="first", roles=["clerk"])
+        near.copied.expiring.create_index("at", expireAfterSeconds=3600)
+        with pair.following() as follower:
+            pair.assert_alike()
+            fill(near.followed)
+            for database in (near.copied, near.followed):
+                change(database)
+                redefine(database)
+            near.shop.command("createUser", "bob", pwd="second", roles=["readWrite"])
+            near.shop.command("dropUser", "ann")
+            pair.catch_up()
+            pair.assert_alike()
+            assert [entry["_id"] for entry in far.followed.log.find()] == [-6, -7, 1, 2, 3]
+            assert pair.status()["state"] == "following"
+
+            with far.start_session() as session:
+                attempts = [
+                    lambda: far.copied.odd.insert_one({}),
+                    lambda: far.copied.odd.update_one({"_id": 1}, {"$set": {"v": 1}}),
+                    lambda: far.copied.odd.delete_many({}),
+                    lambda: far.copied.odd.find_one_and_delete({"_id": 1}),
+                    lambda: session.with_transaction(lambda it: far.copied.odd.insert_one({}, session=it)),
+                    lambda: far.copied.new.insert_one({}),
+                    lambda: far.copied.create_collection("new"),
+                    lambda: far.copied.odd.aggregate([{"$out": "new"}]),
+                    lambda: far.copied.odd.aggregate([{"$merge": "names"}]),
+                    lambda: far.copied.odd.create_index("b"),
+                    lambda: far.copied.odd.rename("new"),
+                    lambda: far.copied.odd.drop(),
+                    lambda: far.drop_database("copied"),
+                    lambda: far.shop.command("createUser", "eve", pwd="third", roles=[]),
+                ]
+                for attempt in attempts:
+                    with fails(WRITES_BLOCKED, mentioning="standby"):
+                        attempt()
+            pair.assert_alike()
+            follower.send_signal(signal.SIGTERM)
+            assert "warning" not in finish(follower)
+
+
+def test_after_the_source_is_lost_it_opens_at_one_time_and_knows_what_it_holds():
+    with Pair.running(2, 3) as pair:
+        near, far = pair.near, pair.far
+        open_accounts(near)
+        held = [transfer(near, 0, 1)]
+        seen = [0]
+
+        def look(_: int) -> None:
+            seen.append(moves_in(far))
+            assert seen[-1] >= seen[-2], "it has gone back"
+
+        with pair.following() as first, repeating(look), repeating(lambda n: transfer(near, n % ACCOUNTS, (n + 7) % ACCOUNTS), 3) as done:
+            eventually(lambda: seen[-1] > 50, "the standby shows transfers")
+            first.kill()
+            with pair.following(), pair.standby.killed(pair.standby.primary("g1")):
+                target = len(done) + 50
+                eventually(lambda: seen[-1] > target, "the standby shows more")
+        with pair.following() as follower:
+            held += [*done[-3:], transfer(near, 2, 3)]
+            with near.start_session() as session:
+                write = {"update": "accounts", "updates": [{"q": {"_id": 5}, "u": {"$inc": {"fees": 1}}}], "txnNumber": Int64(10**6)}
+                near.bank.command(write, session=session)
+                writer = session.session_id["id"]
+            pair.catch_up()
+            expected = contents(near.bank.accounts)
+            with paused([follower.pid]):
+                lost = transfer(MongoClient(pair.source.uri), 4, 5)
+                assert pair.promote("--without-source")["drained"] is False
+            assert "promoted" in finish(follower, succeeds=False)
+        assert "promoted" in waybill(*pair.follow_command(), succeeds=False)
+        pair.lose_source()
+
+        assert contents(far.bank.accounts) == expected
+        assert pair.status()["state"] == "promoted"
+        assert {status(far, identity) for identity in held} == {"committed"}
+        with fails(OUTCOME_UNKNOWN):
+            status(far, lost)
+        for router in range(2):
+            with pair.standby.router(router) as client, client.start_session() as session:
+                session.session_id["id"] = writer
+                with fails(TOO_OLD):
+                    client.bank.command(write, session=session)
+        assert status(far, transfer(far, 0, 1)) == "committed"
+        assert far.bank.accounts.find_one({"_id": 5})["fees"] == 1
+
+
+@pytest.mark.parametrize(("point", "is_kept"), [("holdBeforePrepare", False), ("holdAfterVotes", True)])
+def test_a_batch_that_is_half_applied_is_kept_whole_or_not_at_all(point, is_kept):
+    def is_holding(router: MongoClient) -> bool:
+        return router.admin.command("serverStatus")["parked"][point] > 0
+
+    with Pair.running(1, 2) as pair:
+        open_accounts(pair.near)
+        routers = [pair.standby.router(number) for number in range(2)]
+        with pair.following() as follower:
+            for router in routers:
+                router.admin.command("configureFailPoint", point, mode="alwaysOn", data={"namespace": "bank.accounts"})
+            with pair.near.start_session() as session, session.start_transaction():
+                pair.near.bank.accounts.update_many({}, {"$inc": {"moves": 1}}, session=session)
+                identity = transaction_id(session)
+            eventually(lambda: any(map(is_holding, routers)), "the batch is held")
+            holder = [*map(is_holding, routers)].index(True)
+            with paused([pair.standby.process(f"router-{holder}")["pid"]]):
+                routers[1 - holder].admin.command("configureFailPoint", point, mode="off")
+                pair.promote("--without-source")
+                assert moves_in(routers[1 - holder]) == ACCOUNTS * is_kept
+            routers[holder].admin.command("configureFailPoint", point, mode="off")
+            assert "promoted" in finish(follower, succeeds=False)
+        assert moves_in(pair.far) == ACCOUNTS * is_kept
+        with contextlib.nullcontext() if is_kept else fails(OUTCOME_UNKNOWN):
+            assert status(pair.far, identity) == "committed"
+        transfer(pair.far, 0, 1)
+
+
+def test_a_planned_switch_loses_nothing_and_the_emptied_source_can_follow():
+    with Pair.running(2, 2) as pair:
+        near, far = pair.near, pair.far
+        open_accounts(near)
+        with near.start_session() as session, session.start_transaction():
+            near.bank.accounts.delete_many({}, session=session)
+            aborted = transaction_id(session)
+            session.abort_transaction()
+        with pair.following(), repeating(lambda n: transfer(near, n % ACCOUNTS, (n + 7) % ACCOUNTS), 4) as done:
+            eventually(lambda: len(done) > 100, "there are transfers")
+            assert pair.promote()["drained"] is True
+        assert moves_in(far) == moves_in(near) >= len(done)
+        assert [status(far, identity) for identity in (done[0], done[-1], aborted)] == ["committed", "committed", "aborted"]
+        pair.source.restart(pair.source.primary("g0"))
+        for attempt in (lambda: transfer(near, 0, 1), lambda: near.bank.accounts.drop(), lambda: near.bank.new.insert_one({})):
+            with fails(WRITES_BLOCKED, mentioning="handed over"):
+                attempt()
+
+        later = transfer(far, 0, 1)
+        back = Pair(pair.standby, pair.source)
+        assert "only an empty one" in waybill(*back.follow_command(), succeeds=False)
+        near.drop_database("bank")
+        with back.following():
+            assert back.promote("--planned")["drained"] is True
+        assert moves_in(near) == moves_in(far)
+        assert {status(near, identity) for identity in (done[0], later, transfer(near, 1, 2))} == {"committed"}
+
+
+def test_after_too_long_an_outage_it_copies_again_and_keeps_what_it_has_meanwhile():
+    with Pair.running(1, 2) as pair:
+        near, far = pair.near, pair.far
+        open_accounts(near)
+        near.bank.doomed.insert_one({})
+        near.bank.expiring.create_index("at", expireAfterSeconds=1)
+        near.admin.command("configureChangeStreams", retentionMiB=1)
+        with pair.following():
+            first = transfer(near, 0, 1)
+            pair.catch_up()
+        before, checkpoint = everything(far), far.admin.command("standbyStatus")["consistentTime"]
+
+        second = transfer(near, 2, 3)
+        near.bank.doomed.drop()
+        near.bank.create_collection("doomed", viewOn="accounts", pipeline=[])
+
+        def has_forgotten() -> bool:
+            near.bank.filler.insert_many({"text": "x" * 10_000} for _ in range(100))
+            return near.admin.command("changeStreamStatus")["completeFrom"] > checkpoint
+
+        eventually(has_forgotten, "the source has let go of the changes")
+        with started(*pair.follow_command(), "--mib-per-s=0.01") as slow:
+            wait_for(slow, "must be copied again")
+            wait_for(slow, "Copying")
+            assert pair.status()["state"] == "copying"
+            assert {name: held for name, held in everything(far).items() if "unfinished" not in name} == before
+            assert "too far behind" in waybill("standby", "promote", "--uri", pair.standby.uri, succeeds=False)
+            with fails(OUTCOME_UNKNOWN):
+                status(far, second)
+        with pair.following():
+            pair.catch_up()
+            pair.assert_alike()
+        pair.lose_source()
+        pair.promote()
+        assert {status(far, identity) for identity in (first, second)} == {"committed"}
