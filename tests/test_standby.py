@@ -3,10 +3,14 @@
 import contextlib
 import datetime
 import json
+import os
+import re
 import signal
 import threading
+import urllib.request
 from collections.abc import Iterator
 from subprocess import Popen
+from unittest import mock
 
 import pytest
 from bson import Int64
@@ -17,7 +21,8 @@ from tools import awkward_documents, contents, definition, finish, started, wait
 
 from drills.launcher import paused
 
-WRITES_BLOCKED, OUTCOME_UNKNOWN, TOO_OLD = 371, 900021, 225
+WRITES_BLOCKED, OUTCOME_UNKNOWN, TOO_OLD, DUPLICATE_KEY = 371, 900021, 225, 11000
+PASSWORD = "one for both clusters"
 ACCOUNTS, BALANCE = 40, 100
 
 
@@ -55,10 +60,6 @@ class Pair:
     def promote(self, *flags: str) -> dict:
         lines = waybill("standby", "promote", "--uri", self.standby.uri, "--json", *flags).splitlines()
         return json.loads(lines[0])
-
-    def lose_source(self) -> None:
-        self.source.expects_dead = {process["name"] for process in self.source.processes()}
-        self.source.kill(*self.source.expects_dead)
 
     def assert_alike(self) -> None:
         assert everything(self.far) == everything(self.near)
@@ -262,7 +263,6 @@ def test_after_the_source_is_lost_it_opens_at_one_time_and_knows_what_it_holds()
                 assert pair.promote("--without-source")["drained"] is False
             assert "promoted" in finish(follower, succeeds=False)
         assert "promoted" in waybill(*pair.follow_command(), succeeds=False)
-        pair.lose_source()
 
         assert contents(far.bank.accounts) == expected
         assert pair.status()["state"] == "promoted"
@@ -339,7 +339,6 @@ def test_after_too_long_an_outage_it_copies_again_and_keeps_what_it_has_meanwhil
         near, far = pair.near, pair.far
         open_accounts(near)
         near.bank.doomed.insert_one({})
-        near.bank.expiring.create_index("at", expireAfterSeconds=1)
         near.admin.command("configureChangeStreams", retentionMiB=1)
         with pair.following():
             first = transfer(near, 0, 1)
@@ -366,6 +365,82 @@ def test_after_too_long_an_outage_it_copies_again_and_keeps_what_it_has_meanwhil
         with pair.following():
             pair.catch_up()
             pair.assert_alike()
-        pair.lose_source()
-        pair.promote()
+        with paused([process["pid"] for process in pair.source.processes()]):
+            assert pair.promote()["drained"] is False
         assert {status(far, identity) for identity in (first, second)} == {"committed"}
+
+
+def test_a_unique_value_may_go_from_group_to_group_while_both_clusters_grow():
+    def hand_on(parcels, giver: int, taker: int, **options) -> None:
+        parcels.update_one({"_id": giver}, {"$set": {"tracking": f"spare {giver}"}}, **options)
+        parcels.update_one({"_id": taker}, {"$set": {"tracking": "wanted"}}, **options)
+
+    with Pair.running(2, 3) as pair:
+        copied, followed = (shard(pair.near.shop[name]) for name in ("copied", "followed"))
+        for parcels in (copied, followed):
+            parcels.insert_many({"_id": number, "tracking": number or "wanted"} for number in range(12))
+        copied.create_index("tracking", unique=True)
+        with pair.following() as first:
+            followed.create_index("tracking", unique=True)
+            pair.catch_up()
+            with paused([first.pid]):
+                for parcels in (copied, followed):
+                    for number in range(6):
+                        hand_on(parcels, number, number + 1)
+                    with pair.near.start_session() as session, session.start_transaction():
+                        for number in range(6, 11):
+                            hand_on(parcels, number, number + 1, session=session)
+            pair.catch_up()
+            pair.assert_alike()
+            with pair.following():
+                assert "another follower" in finish(first, succeeds=False)
+                for cluster, client in [(pair.source, pair.near), (pair.standby, pair.far)]:
+                    added = cluster.run("add-group").strip()
+                    client.admin.command("moveChunk", "shop.followed", find={"_id": 3}, to=added)
+                hand_on(followed, 11, 3)
+                pair.catch_up()
+                pair.assert_alike()
+                with pair.standby.router(0) as router, fails(WRITES_BLOCKED):
+                    router.shop.followed.delete_one({"_id": 3})
+                assert pair.promote("--planned")["drained"] is True
+        for parcels, holder in [(pair.far.shop.copied, 11), (pair.far.shop.followed, 3)]:
+            assert parcels.find_one({"tracking": "wanted"})["_id"] == holder
+            for number in range(20, 28):
+                with fails(DUPLICATE_KEY):
+                    parcels.insert_one({"_id": number, "tracking": "wanted"})
+
+
+def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promoted():
+    def log_in(cluster: Cluster, role: str) -> tuple[MongoClient, str]:
+        uri = cluster.report()["uri"]
+        client = MongoClient(uri, username="admin", password=PASSWORD)
+        client.admin.command("createUser", role, pwd=PASSWORD, roles=[role, "clusterManager"])
+        return client, uri.replace("//", f"//{role}@")
+
+    def lag_s() -> float:
+        with urllib.request.urlopen(standby.process("router-0")["http"] + "/metrics", timeout=30) as page:
+            return float(re.search(r"^waybill_standby_lag_seconds\S* (\S+)", page.read().decode(), re.MULTILINE)[1])
+
+    with (
+        mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD),
+        Cluster.running(1, settings={"auth": "true", "tls": "true"}) as source,
+        Cluster.running(1, settings={"auth": "true"}) as standby,
+    ):
+        (near, source_uri), (far, standby_uri) = log_in(source, "backup"), log_in(standby, "restore")
+        with near, far:
+            near.shop.tokens.create_index("at", expireAfterSeconds=5)
+            near.shop.tokens.insert_one({"_id": "lasting"})
+            with started("standby", "follow", "--from", source_uri, "--to", standby_uri, password=PASSWORD) as follower:
+                wait_for(follower, "the standby has reached")
+                near.shop.command("createUser", "ann", pwd=PASSWORD, roles=["read"])
+                shard(near.shop.things).create_index("name")
+                near.shop.tokens.insert_one({"_id": "brief", "at": datetime.datetime.now(datetime.UTC)})
+                eventually(lambda: far.shop.tokens.find_one({"_id": "brief"}), "the token arrives")
+                with paused([follower.pid]):
+                    eventually(lambda: lag_s() > 11, "the metric shows a lag of the token's lifetime and a pass of expiry")
+                    assert far.shop.tokens.count_documents({}) == 2
+                    assert "following" in waybill("standby", "status", "--uri", standby_uri, password=PASSWORD)
+                    near.shop.tokens.update_one({"_id": "lasting"}, {"$set": {"at": datetime.datetime(2020, 1, 1)}})
+                    waybill("standby", "promote", "--planned", "--uri", standby_uri, password=PASSWORD)
+            eventually(lambda: far.shop.tokens.count_documents({}) == 0, "the tokens expire")
+            assert [user["user"] for user in far.shop.command("usersInfo")["users"]] == ["ann"]
