@@ -54,7 +54,7 @@ def check_moves(database: Database, session: ClientSession | None = None) -> int
         expected[pallet["item"], pallet["warehouse"]] += pallet["units"]
     stock = database.stock.find({"units": {"$ne": 0}}, {"item": 1, "units": 1, "warehouse": 1}, session=session)
     require({(it["item"], it["warehouse"]): it["units"] for it in stock} == expected, "stock does not match the pallets")
-    lines = [{"$unwind": "$moves"}, {"$group": {"_id": "$moves.pallet", "count": {"$sum": 1}}}]
+    lines: list[dict] = [{"$unwind": "$moves"}, {"$group": {"_id": "$moves.pallet", "count": {"$sum": 1}}}]
     invoiced = {it["_id"]: it["count"] for it in database.invoices.aggregate(lines, session=session)}
     require(invoiced == {it["_id"]: it["revision"] for it in pallets if it["revision"]}, "invoices do not match moves")
     return sum(invoiced.values())
@@ -201,7 +201,7 @@ class Drill:
     def compare_with_the_source(self, cluster_time: Timestamp) -> None:
         self.source.up()
         with MongoClient[dict](self.source.uri) as client, client.start_session(snapshot=True) as session:
-            session._snapshot_time = cluster_time
+            session._snapshot_time = cluster_time  # type: ignore[assignment]
             require(digests(client[DATABASE], session) == digests(self.far[DATABASE]), "the standby is not the source at the printed time")
 
     def run(self, job: subprocess.Popen) -> dict:

@@ -1,0 +1,42 @@
+# A standby applies each batch as one transaction
+
+*2027-01-10 · backups · current*
+
+If a region was lost, the only way back was to restore the archive. `migrate` could not stand in: it needs its source to cut over, and it was seen to hold half a transaction.
+[A standby](../../docs/standby.md) must show one time across all its groups, and be opened at that time within 10 s, without its source or its follower.
+
+## What was chosen
+
+The follower merges [the groups' feeds](change-feeds.md), cuts them between two of the source's times, and writes each batch as **one ordinary transaction** of the standby's. That transaction also moves a checkpoint in the catalog.
+So readers, elections, moves of ranges and crashes need nothing new: the commit protocol already shows a transaction whole or not at all, and a batch is at most 32 MiB, whatever the cluster's size.
+
+Only the chosen designs were built. The others were rejected by reasoning, and have no figures.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| One time for readers | A batch is a transaction | Writing to each group apart, reading at a frontier, and undoing what lies beyond it, as CockroachDB does. That scales past one router's thread, but changes every read, holds old versions, and needs an undo. Staging a batch and rolling it forward, which writes it twice |
+| Refusing writes, and fencing | Each group stores a *mode* with a serial number. A request's first statement names its writer, and a change of mode aborts all open transactions | A setting that routers cache, which a stale one would miss. A lease, which rests on clocks |
+| What `promote` does to a batch | It changes every group's mode, and then reads the checkpoint. An open batch has been aborted, and the read waits for one that is prepared | |
+| Rules | `Change::Replicate` stores the source's very bytes. It asks no validator, cap or unique index, since a batch may give two documents one key for a while | Ordinary writes with the rules switched off and on, which a promotion could interrupt |
+| Statuses | The [restored outcomes](what-a-lost-groups-restore-knows.md). Each batch writes one journal record, and those are merged every 4 s and by a promotion | A document for each session in each batch, which is thousands of writes to the catalog. The groups' own ledgers, which differ in number from the source's |
+| A planned switch | The source's groups are stopped, and then refuse votes too. A time is picked after the last has stopped, and the standby is drained to it | |
+| A fresh copy | The restore's loader fills parts in the staging database, which are closed and renamed once all are whole | Emptying the standby first |
+| A source that has lost a group | The follower stops, since the standby may have the better data | Copying again unasked |
+
+Two models check the fence and the switch, `standby` and `switch`, and each fails without any one of its rules.
+
+## Figures
+
+FIGURES
+
+## What went wrong
+
+- **A stopped group must refuse votes, and not only writes.** A transaction can need the vote of a group that it has sent nothing, and would otherwise commit after the time that was drained.
+- **`promote` failed while a batch was in doubt.** Its first reading of the status had a limit of 5 s, which was meant for the console. The test that holds a batch after its votes found it.
+- **The first benchmark saturated its source,** with two groups on four cores, so the move's p99 of 70 ms said nothing about the follower.
+
+## What is left
+
+- One thread of one router carries each batch. Nothing was run at sixty groups, where that is the likely limit. Several routers would have to share one transaction, or the rejected frontier be built.
+- A change of a definition is no part of a batch. A promotion that interrupts one names it.
+- The simulator does not run a follower.
