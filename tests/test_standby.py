@@ -294,7 +294,8 @@ def test_a_batch_that_is_half_applied_is_kept_whole_or_not_at_all(point, is_kept
                 identity = transaction_id(session)
             eventually(lambda: any(map(is_holding, routers)), "the batch is held")
             holder = [*map(is_holding, routers)].index(True)
-            with paused([pair.standby.process(f"router-{holder}")["pid"]]):
+            # The follower would otherwise send the batch again through the other router, before the promotion.
+            with paused([follower.pid, pair.standby.process(f"router-{holder}")["pid"]]):
                 routers[1 - holder].admin.command("configureFailPoint", point, mode="off")
                 pair.promote("--without-source")
                 assert moves_in(routers[1 - holder]) == ACCOUNTS * is_kept

@@ -80,7 +80,7 @@ impl Coordinator {
     ) -> Result<bool, Cause> {
         self.load_key().await?;
         if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
-            && self.find_groups(&token.groups).await?
+            && self.find_voters(&token.groups).await?
         {
             let has_committed = self.canvass(id, &token.groups, true, sought).await? == Shown::Commit;
             // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.

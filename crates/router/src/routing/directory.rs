@@ -144,6 +144,11 @@ impl Routing {
         Ok(directory.has_all(groups))
     }
 
+    /// The same for a transaction's groups. A standby's batch has the catalog among them, which is not listed.
+    pub(crate) async fn find_voters(&self, groups: &[GroupId]) -> Result<bool, Cause> {
+        self.find_groups(&Vec::from_iter(groups.iter().copied().filter(|&it| it != GroupId::CATALOG))).await
+    }
+
     pub(crate) fn dial_new_groups(&self) {
         for (&group, GroupEntry { addresses, .. }) in lock(&self.process().directory.entries).iter() {
             if self.process().directory.is_removed(group) {

@@ -55,7 +55,7 @@ impl Routing {
 
     /// Returns once each has shown that it has a primary, or has been removed.
     pub(crate) async fn await_primaries(&self, groups: &[GroupId]) -> Result<(), Cause> {
-        self.find_groups(&groups.iter().copied().filter(|&it| it != GroupId::CATALOG).collect::<Vec<_>>()).await?;
+        self.find_voters(groups).await?;
         let answered = self.call_each(groups, |_| request::LastCollection).all().await;
         answered.or_else(|cause| if is_outage(cause.code) { Err(cause) } else { Ok(()) })
     }

@@ -66,7 +66,7 @@ impl Coordinator {
         if has_passed && Rule::PollAllIfPassed.holds() {
             self.load_groups().await?;
             anchors = self.directory().groups().into_iter().collect();
-        } else if !self.find_groups(&anchors).await? {
+        } else if !self.find_voters(&anchors).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction's anchor is a group that the catalog lacks"));
         }
         Ok(Rule::PollAnchors.holds()

@@ -40,15 +40,19 @@ impl Recovery {
         let anchored = self.record_loss_watermarks(&left).await?;
         let voter = self.lost_since_upgrade(lost.id).await?.unwrap_or(lost.group_incarnation);
         self.abort_dropped_by((lost.id, voter), &left).await?;
+        // A standby's catalog votes on every batch, and may be the only group left that holds one.
+        let is_standby = !self.cluster_mode().await?.is_writable();
+        let all_voters = Vec::from_iter(left.iter().copied().chain(is_standby.then_some(GroupId::CATALOG)));
         let write_off = |_| request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
-        let mut calls = self.call_each(&left, write_off);
+        let mut calls = self.call_each(&all_voters, write_off);
         let mut participant_lists = Vec::new();
         while let Some((_, answer)) = calls.next().await {
             participant_lists.extend(answer?);
         }
         // A group that was sent no statements could otherwise prepare later, and not know of the loss.
         let close = async |participant_list: ParticipantList| {
-            let voters: Groups = participant_list.groups.iter().copied().filter(|group| left.contains(group)).collect();
+            let voters: Groups =
+                participant_list.groups.iter().copied().filter(|group| all_voters.contains(group)).collect();
             self.call_each(&voters, |_| poll_without(&participant_list, &BTreeSet::from([lost.id]))).all().await
         };
         // The participant lists may be the successor's, if another router has listed it meanwhile.
