@@ -5,6 +5,7 @@ import datetime
 import json
 import os
 import re
+import shutil
 import signal
 import threading
 import urllib.request
@@ -307,6 +308,36 @@ def test_a_batch_that_is_half_applied_is_kept_whole_or_not_at_all(point, is_kept
         transfer(pair.far, 0, 1)
 
 
+def test_a_lost_group_on_either_side_is_never_taken_for_a_whole_copy():
+    def lose(cluster: Cluster, client: MongoClient) -> None:
+        members = cluster.processes(group="g1")
+        cluster.kill(*(member["name"] for member in members))
+        eventually(lambda: not any(member["pid"] for member in cluster.processes(group="g1")), "the group is gone")
+        for member in members:
+            shutil.rmtree(member["data_dir"])
+        for member in members:
+            cluster.run("start", member["name"])
+        eventually(lambda: all("vouch for one" in str(it) for it in cluster.processes(group="g1")), "they wait for an operator")
+        cluster.run("vouch", members[0]["name"], "--accept-data-loss")
+        cluster.primary("g1")
+        (host,) = (group["host"] for group in client.admin.command("listShards")["shards"] if group["_id"] == "g1")
+        client.admin.command("addShard", host, acceptDataLoss=True)
+
+    with Pair.running(2, 2) as pair:
+        open_accounts(pair.near)
+        with pair.following(), repeating(lambda n: transfer(pair.near, n % ACCOUNTS, (n + 7) % ACCOUNTS), 2) as done:
+            eventually(lambda: len(done) > 50, "there are transfers")
+            lose(pair.standby, pair.far)
+        with pair.following() as follower:
+            pair.catch_up()
+            pair.assert_alike()
+            whole = moves_in(pair.far)
+            lose(pair.source, pair.near)
+            assert "--accept-source-loss" in finish(follower, succeeds=False)
+        pair.promote("--without-source")
+        assert moves_in(pair.far) == whole >= len(done)
+
+
 def test_a_planned_switch_loses_nothing_and_the_emptied_source_can_follow():
     with Pair.running(2, 2) as pair:
         near, far = pair.near, pair.far
@@ -412,11 +443,11 @@ def test_a_unique_value_may_go_from_group_to_group_while_both_clusters_grow():
 
 
 def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promoted():
-    def log_in(cluster: Cluster, role: str) -> tuple[MongoClient, str]:
+    def log_in(cluster: Cluster, name: str, *roles: str) -> tuple[MongoClient, str]:
         uri = cluster.report()["uri"]
         client = MongoClient(uri, username="admin", password=PASSWORD)
-        client.admin.command("createUser", role, pwd=PASSWORD, roles=[role, "clusterManager"])
-        return client, uri.replace("//", f"//{role}@")
+        client.admin.command("createUser", name, pwd=PASSWORD, roles=["backup", "clusterManager", *roles])
+        return client, uri.replace("//", f"//{name}@")
 
     def lag_s() -> float:
         with urllib.request.urlopen(standby.process("router-0")["http"] + "/metrics", timeout=30) as page:
@@ -427,7 +458,7 @@ def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promote
         Cluster.running(1, settings={"auth": "true", "tls": "true"}) as source,
         Cluster.running(1, settings={"auth": "true"}) as standby,
     ):
-        (near, source_uri), (far, standby_uri) = log_in(source, "backup"), log_in(standby, "restore")
+        (near, source_uri), (far, standby_uri) = log_in(source, "reader"), log_in(standby, "writer", "restore")
         with near, far:
             near.shop.tokens.create_index("at", expireAfterSeconds=5)
             near.shop.tokens.insert_one({"_id": "lasting"})
@@ -440,7 +471,7 @@ def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promote
                 with paused([follower.pid]):
                     eventually(lambda: lag_s() > 11, "the metric shows a lag of the token's lifetime and a pass of expiry")
                     assert far.shop.tokens.count_documents({}) == 2
-                    assert "following" in waybill("standby", "status", "--uri", standby_uri, password=PASSWORD)
+                    assert "s behind" in waybill("standby", "status", "--uri", standby_uri, password=PASSWORD)
                     near.shop.tokens.update_one({"_id": "lasting"}, {"$set": {"at": datetime.datetime(2020, 1, 1)}})
                     waybill("standby", "promote", "--planned", "--uri", standby_uri, password=PASSWORD)
             eventually(lambda: far.shop.tokens.count_documents({}) == 0, "the tokens expire")
