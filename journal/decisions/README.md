@@ -18,6 +18,7 @@ The problem, the options that were tried, and why one was chosen.
 | [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
 | [A restore finishes with a collection before it opens it](a-restore-finishes-with-a-collection-before-opening-it.md) | 2027-01-09 | current |
 | [Time series in dumps](time-series-in-dumps.md) | 2027-01-09 | current |
+| [A standby applies each batch as one transaction](a-standby-cluster.md) | 2027-01-10 | current |
 
 ## Catalog
 

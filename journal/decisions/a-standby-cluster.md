@@ -27,12 +27,24 @@ Two models check the fence and the switch, `standby` and `switch`, and each fail
 
 ## Figures
 
-FIGURES
+`python -m benchmarks.standby` ran `quick` builds on eight cores of a busy machine: four for the source and the job, and four for the standby and its follower, with 82 ms between them. Each figure is from one or two short runs.
+
+| | Target | Two groups, which saturated the source | One group |
+|---|--:|--:|--:|
+| Lag at the peak's rate, p99 | 3 s | 1.87 s | 1.43 and 1.68 s |
+| Writes a second applied, over the source's | 1.5 | 2.54: 6,255 over 2,461 | |
+| From `promote` to the first write | 10 s | 0.33 s | |
+| The source's move p99, over that with no standby | 1.1 | 2.0: 142 ms over 70 | **1.29**: 15.3 and 17.6 ms, over 10.5 and 15.0 |
+
+**The last target was missed here.** The source records every change and its routers render them, on cores that had little to spare. It has yet to be measured on a source with room.
 
 ## What went wrong
 
 - **A stopped group must refuse votes, and not only writes.** A transaction can need the vote of a group that it has sent nothing, and would otherwise commit after the time that was drained.
+- **No other router could settle a batch.** The catalog had never voted in a transaction of several groups, and a router took it for a group that did not exist. A batch whose router hung after the votes stayed in doubt for ever, and `promote` with it.
+  The drill had passed without meeting that, and the test that pauses the router found it. A standby's catalog is now also told of a lost group, as other voters are.
 - **`promote` failed while a batch was in doubt.** Its first reading of the status had a limit of 5 s, which was meant for the console. The test that holds a batch after its votes found it.
+- **The manual's roles were too few.** The follower lists the standby's own users, which needs `backup` there. Nothing had been run with logins.
 - **The first benchmark saturated its source,** with two groups on four cores, so the move's p99 of 70 ms said nothing about the follower.
 
 ## What is left
