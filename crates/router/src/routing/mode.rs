@@ -29,9 +29,8 @@ impl Routing {
         self.call(GroupId::CATALOG, request::ChangeMode::default(), None).await
     }
 
-    /// For a group that is joining, or has been vouched for. It is listed already, so it hears of any later change as the others do.
-    pub(crate) async fn pass_on_mode(&self, group: GroupId) -> Result<(), Cause> {
-        let to = self.cluster_mode().await?;
+    /// For a group that is joining, or has been vouched for. It was listed before `to` was read, so it hears of any later change as the others do.
+    pub(crate) async fn pass_on_mode(&self, group: GroupId, to: ClusterMode) -> Result<(), Cause> {
         if to != ClusterMode::default() {
             self.call(group, request::ChangeMode { to, only_from: None }, None).await?;
         }
