@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 import urllib.request
 from collections.abc import Iterator
 from subprocess import Popen
@@ -348,6 +349,10 @@ def test_a_planned_switch_loses_nothing_and_the_emptied_source_can_follow():
             session.abort_transaction()
         with pair.following(), repeating(lambda n: transfer(near, n % ACCOUNTS, (n + 7) % ACCOUNTS), 4) as done:
             eventually(lambda: len(done) > 100, "there are transfers")
+            promotion = ["standby", "promote", "--uri", pair.standby.uri]
+            with paused([member["pid"] for member in pair.standby.processes(group="g1")]), started(*promotion):
+                time.sleep(3)
+                assert near.admin.command("standbyStatus")["state"] != "stopped", "neither cluster takes writes"
             assert pair.promote()["drained"] is True
         assert moves_in(far) == moves_in(near) >= len(done)
         assert [status(far, identity) for identity in (done[0], done[-1], aborted)] == ["committed", "committed", "aborted"]

@@ -44,6 +44,7 @@ Two models check the fence and the switch, `standby` and `switch`, and each fail
 - **No other router could settle a batch.** The catalog had never voted in a transaction of several groups, and a router took it for a group that did not exist. A batch whose router hung after the votes stayed in doubt for ever, and `promote` with it.
   The drill had passed without meeting that, and the test that pauses the router found it. A standby's catalog is now also told of a lost group, as other voters are.
 - **`promote` failed while a batch was in doubt.** Its first reading of the status had a limit of 5 s, which was meant for the console. The test that holds a batch after its votes found it.
+- **`promote` stopped a healthy source before it had heard from the standby's groups.** With one of them down, neither cluster took writes. An independent check found that. It now asks them first, which leaves only a group that fails during the switch.
 - **The manual's roles were too few.** The follower lists the standby's own users, which needs `backup` there. Nothing had been run with logins.
 - **The first benchmark saturated its source,** with two groups on four cores, so the move's p99 of 70 ms said nothing about the follower.
 

@@ -104,8 +104,13 @@ impl PromoteArgs {
              `waybill standby follow` copy it again, or give --accept-data-loss"
         );
         let can_drain = status.state != "copying" || seen.is_installing;
-        let stopped =
-            if self.without_source || seen.promoted { None } else { self.stop_source(source, seen, can_drain)? };
+        let mut stopped = None;
+        if !self.without_source && !seen.promoted {
+            // Stopping the source cannot be undone, so every group of the standby must first show that it can take a new mode.
+            let latest = Status::fetch(client)?;
+            spread_mode(client, &latest)?;
+            stopped = self.stop_source(source, seen, can_drain)?;
+        }
         let mut serial = fence_follower(client)?;
         let mut is_drained = false;
         if let Some(from) = &stopped {
