@@ -19,6 +19,7 @@ The problem, the options that were tried, and why one was chosen.
 | [A restore finishes with a collection before it opens it](a-restore-finishes-with-a-collection-before-opening-it.md) | 2027-01-09 | current |
 | [Time series in dumps](time-series-in-dumps.md) | 2027-01-09 | current |
 | [A standby applies each batch as one transaction](a-standby-cluster.md) | 2027-01-10 | current |
+| [Backups in slices, and only what is new](backups-in-slices.md) | 2027-01-10 | current |
 
 ## Catalog
 

@@ -6,6 +6,8 @@
 
 ## Documents, not files
 
+Secondaries now read them, [in slices](backups-in-slices.md). That page weighs files again.
+
 Copying each group's RocksDB checkpoint would be cheaper, but it restores only into the same number of groups, and the
 checkpoints would have to be cut back to one time, with their prepared transactions settled. Groups already serve any recent
 time, wait for the prepared writes that overlap it, and do long scans in short turns. So a backup is a read. Only that was
