@@ -3,7 +3,7 @@
 *2027-01-10 · backups · current*
 
 One thread read each group's documents from its primary, and a restore inserted them on the primary's own thread. Beyond memory, one group was backed up at 54 MB/s and restored at 39.
-The aim was 200 MB/s each way, from secondaries, with only what is new. The plan was to copy each store's checkpoint, as a resync does, and to install those files. **That was weighed and not built, and the restore misses its aim.**
+The aim was 200 MB/s each way, from secondaries, with only what is new. The plan was to copy each store's checkpoint, as a resync does, and to install those files. **That was weighed and not built. The backup reaches 400 MB/s, but the restore only 100, and the main job's p99 still rises.** [The manual](../../docs/backups.md#speed) has those figures.
 
 ## Files or documents
 
@@ -66,6 +66,14 @@ On separate machines the primary's thread is the limit, and then the one thread 
 What is left on the primary's thread is a long tail: a third is copying, summing and sending bytes, and a fifth the overlay's tree. Having workers build whole log entries would remove most of the rest.
 It was not built, since those rows would bypass the overlay, and so reads, moves, index builds, unique keys and the caches would each need a barrier.
 
-Our wrong guess was that the tool's single stream held a restore back. Sixteen streams into one group only filled the primary's thread.
+We expected a release build on 32 quiet cores to load at 250 MB/s. It loaded at 108 to 114, where the old release build had loaded at 127 on eight cores of another machine, with half the data and jobs.
+The two were not run side by side, so **drafting has shown a gain only in the primary's CPU time, and none yet in a restore's length**. Three groups loaded at only 184, and that limit was not found. Only files are known to be able to reach the aim.
+
+Another wrong guess was that the tool's single stream held a restore back. Sixteen streams into one group only filled the primary's thread.
+
+## The p99
+
+A move's p99 rose from about 8 ms to 18 to 24 beside a backup at full speed, through a router that the job did not use, and to 33 to 45 through the job's. The primary's thread gained only 0.2 CPU-s in a backup of 996 MB.
+All processes shared one machine, so the first rise may be its memory and its cores. That was not shown, and needs separate machines.
 
 `tests/test_incremental_backups.py` runs kills, a move and a drop through it. The simulator's backups take slices and stamps on the seeds that read from secondaries: forty of those took 803 backups, and broke no promise.
