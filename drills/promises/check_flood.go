@@ -55,7 +55,9 @@ const lineLimit = 10 * time.Second
 
 // drained gives the time from which a group no longer counts as filled by the waves before this one.
 func drained(ops []*Op, group string, wave *Op) (at time.Duration) {
-	for _, earlier := range filter(ops, func(op *Op) bool { return op.Kind == "wave" && op.End <= wave.Start && slices.Contains(op.Groups, group) }) {
+	for _, earlier := range filter(ops, func(op *Op) bool {
+		return op.Kind == "wave" && op.End <= wave.Start && slices.Contains(op.Groups, group)
+	}) {
 		for _, op := range ops {
 			if op.Kind != "probe" && op.Start >= earlier.Start && op.Start < earlier.End {
 				at = max(at, min(op.End, earlier.End+lineLimit))
