@@ -67,7 +67,8 @@ What is left on the primary's thread is a long tail: a third is copying, summing
 It was not built, since those rows would bypass the overlay, and so reads, moves, index builds, unique keys and the caches would each need a barrier.
 
 We expected a release build on 32 quiet cores to load at 250 MB/s. It loaded at 108 to 114, where the old release build had loaded at 127 on eight cores of another machine, with half the data and jobs.
-The two were not run side by side, so **drafting has shown a gain only in the primary's CPU time, and none yet in a restore's length**. Three groups loaded at only 184, and that limit was not found. Only files are known to be able to reach the aim.
+Side by side on crowded cores, with `quick` builds and their default jobs, the whole restore took 19.7 and 20.6 s on 0.4.0, and 15.4 and 17.8 s now. The primary's thread took 9.6 and 11.1 CPU-s, against 6.6 and 6.4,
+and was still ready to run in 88% of samples. So **the gain is small, and that thread is still the limit**. Three groups loaded at only 184, and that limit was not found. Only files are known to be able to reach the aim.
 
 Another wrong guess was that the tool's single stream held a restore back. Sixteen streams into one group only filled the primary's thread.
 
