@@ -632,6 +632,23 @@ def test_twins_of_the_first_release_come_back_though_some_document_cannot_have_t
     round_trip(own, client, tmp_path / "new")
 
 
+def test_the_right_documents_are_set_aside_from_a_file_that_has_superseded_ones(own: Cluster, client: MongoClient, tmp_path: Path) -> None:
+    misfit = bson.encode({"_id": "costly", "number": {"a": [bson.Decimal128("1.1E-300")] * 6000}})
+    twins = [bson.encode({"_id": "twin", "number": number}) for number in (100, 101)]
+    with altered_first_backup(tmp_path) as collections:
+        file, marks = collections["invoices"]["files"][0], "superseded.zst"
+        bitmap = 1 << file["documents"]
+        add_documents(tmp_path, collections["invoices"], [bson.encode({"_id": "deleted", "number": 102}), *twins, misfit])
+        (tmp_path / "backup" / marks).write_bytes(zstd.compress(bitmap.to_bytes((file["documents"] + 7) // 8, "little")))
+        file["superseded"] = {"path": marks, "documents": 1}
+        with (tmp_path / "backup/SHA256SUMS").open("a") as sums:
+            sums.write(f"0  {marks}\n")
+    said = waybill("restore", "--uri", own.uri, "--from", tmp_path / "backup", succeeds=False)
+    invoices = client.shop.invoices
+    assert contents(invoices.set_aside["1"]) == [misfit] and "left out" not in said, said
+    assert invoices.count_documents({}) == 22 and set(twins) < set(contents(invoices))
+
+
 def test_indexes_that_are_too_much_work_for_one_command_are_restored(own, client, tmp_path):
     for number in range(40):
         rule = {"a": {"$eq": [bson.Decimal128("1.5") if number % 2 else 1.5] * 2000 + [number]}}

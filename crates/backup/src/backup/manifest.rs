@@ -91,7 +91,7 @@ pub(super) struct Superseded {
     pub(super) documents: u64,
 }
 
-/// Which of a file's documents belong to the collection that lists it, by their places.
+/// Which of a file's documents belong to the collection that lists it, by their places among those that are not superseded.
 #[derive(Clone, PartialEq)]
 pub(super) enum Selection {
     AllBut(BTreeSet<u64>),

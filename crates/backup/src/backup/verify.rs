@@ -61,13 +61,14 @@ pub(super) fn read_file(
     let mut input = Summed::open(folder, &file.path).with_context(damaged)?;
     let decoded = BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::new(&mut input)?);
     let mut records = Records::new(decoded).storable_or_not();
-    let mut count = 0;
+    let (mut count, mut place) = (0, 0);
     for (position, document) in &mut records {
         let document = document.with_context(|| position.to_string()).with_context(damaged)?;
-        if file.selection.has(count) && !superseded.has(count) {
+        let is_current = !superseded.has(count);
+        if is_current && file.selection.has(place) {
             visit(document)?;
         }
-        count += 1;
+        (count, place) = (count + 1, place + u64::from(is_current));
     }
     let found = (count, records.offset());
     drop(records);
