@@ -75,9 +75,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// Nothing, once the log no longer reaches the member that is furthest behind.
+    /// Nothing, once the log no longer reaches the member that is furthest behind. After a start, where that is may not be known.
     fn extension_bytes(&self) -> u64 {
-        let is_awaited = self.last_level.is_some_and(|level| level >= self.log().base().index)
+        let is_awaited = self.last_level.is_none_or(|level| level >= self.log().base().index)
             && self.now - self.last_level_rose_at < ABSENCE_MAX;
         let spare = self.free_bytes().unwrap_or(0).saturating_sub(self.config.disk_reserve_bytes.saturating_mul(2));
         let extended = self.log().bytes().saturating_sub(self.config.log_retention_bytes);

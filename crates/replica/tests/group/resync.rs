@@ -45,6 +45,14 @@ fn the_log_is_extended_for_a_member_that_is_away_for_under_an_hour_while_the_dis
         group.run(3000);
         group.members[primary].paused = false;
         group.write(10);
+        // Nor can it tell a member that restarts how far that one had got.
+        let restarted = if group.primary() == Some(primary) { other } else { primary };
+        group.crash(restarted);
+        group.start(restarted);
+        group.replica(restarted).handle_free_space(free_kib << 10);
+        group.write(100);
+        group.run(1000);
+        assert!(resyncs > 0 || group.status(restarted).log_bytes > 64 << 10, "{:?}", group.status(restarted));
         group.start(away);
         group.settle();
         assert_eq!(group.status(away).counters.resyncs, resyncs, "with {free_kib} KiB, after {minutes_away} minutes");

@@ -151,7 +151,8 @@ impl Ddl {
         let mut leaving = groups.iter().filter(|it| it.standing == Standing::Draining && owners.contains(&it.id));
         let met = entry.moves.renames_in_drain.filter(|&(met, _)| leaving.clone().any(|group| group.id == met));
         let Some(drain) = met.or_else(|| Some((leaving.next()?.id, 0))) else { return Ok(None) };
-        Ok((!entry.is_balancing_off && !self.balancer_settings().await?.stopped).then_some(drain))
+        Ok((!entry.is_balancing_off && self.balancer_settings().await?.may_begin_moves(self.now().wall))
+            .then_some(drain))
     }
 
     /// Whether it happened. If not, it never will.

@@ -34,7 +34,7 @@ pub(super) struct Workers {
     /// For what a client is waiting on, in pieces of under a millisecond.
     short: Pool,
     long: Pool,
-    /// A backup's pages wait for the disk, and its own thread never waits for them.
+    /// A backup's pages wait for the disk, and its own thread never waits for them. A primary has none, and reads its moves here.
     reports: Pool,
     being_drafted: InProgress,
     /// With when it was made.
@@ -127,7 +127,11 @@ impl Workers {
     /// Call the result, on any thread, to start it.
     pub(super) fn scan(&self, core: &Core, job: ScanJob) -> impl FnOnce() + Send + use<> {
         let (store, mailbox) = (core.store().shared(), self.mailbox.clone());
-        let pool = if job.is_long() { self.long.clone() } else { self.short.clone() };
+        let pool = match (job.is_for_move(), job.is_long()) {
+            (true, _) => self.reports.clone(),
+            (false, true) => self.long.clone(),
+            (false, false) => self.short.clone(),
+        };
         move || {
             pool.run(move |activity| {
                 store.read(|store| store.map(|store| mailbox.post(Mail::Scanned(job.run(store, activity)))));

@@ -118,6 +118,11 @@ pub(crate) struct Workers {
 }
 
 impl ScanJob {
+    /// A move has an assured pace, so it should not queue behind clients' long reads.
+    pub fn is_for_move(&self) -> bool {
+        matches!(self.work, Work::Range(_))
+    }
+
     /// A long one takes tens of milliseconds, and no short one should wait behind it.
     pub fn is_long(&self) -> bool {
         match &self.work {

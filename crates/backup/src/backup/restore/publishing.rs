@@ -59,10 +59,14 @@ impl<'a> Publishing<'a> {
             .only_while(STAGING, vec![marker.name.clone()], |client| reopen_all_but(client, &BTreeSet::new()))?;
         if let Some(Balancer { stopped, range_mib, active_window }) = manifest.balancer.clone() {
             let mut command = rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib};
+            self.client.change(ADMIN, &command)?;
             if let Some([start, stop]) = active_window {
                 command.append(bson::cstr!("activeWindow"), rawdoc! {"start": start, "stop": stop});
+                // A cluster that is being upgraded refuses it, which must not keep the users from being restored.
+                if let Err(error) = self.client.change(ADMIN, &command) {
+                    eprintln!("warning: the balancer's activeWindow was not restored: {error:#}");
+                }
             }
-            self.client.change(ADMIN, &command)?;
         }
         let own_roles = restore_roles(self.client, &plain(&manifest.roles), args.replace_users)?;
         let own_account = restore_users(self.client, plain(&manifest.users), args.replace_users)?;
