@@ -2,38 +2,62 @@
 
 *2027-01-10 · performance · current*
 
-"Before" is 35824320, which had no work on speed since 6f5f76c9. The rows down to the crowded item's are from [release builds side by side](gate-links-and-riders-together.md), unless they link elsewhere.
-Decisions then waited for other traffic, which has since been [switched off](../decisions/riders.md#decisions-no-longer-wait), so expect up to one packet more.
-The other rows' pages give their methods, and most are single runs of a `quick` build on a crowded machine.
+"Before" is b746c952. Each change was measured beside the commit before it, and **no run has all of them together**. The linked pages give the methods: most rows are `quick` builds, and some are single runs on a crowded machine.
+A row marked † was not measured again, and is from [the last runs of release builds side by side](gate-links-and-riders-together.md).
+
+## The main job
 
 | | Target | Now | Before |
 |---|--:|--:|--:|
-| Writes a second on 60 groups, through a stock driver | 70,000 | not run | [62,000 to 66,000, falling behind](where-the-time-goes.md) |
-| A move's p99 there | 25 ms | not run | 99 s |
-| Slice at the peak, 1 ms: a move's p50, ms | 12 | 17.3 to 18.2 | 18.2 to 24.2 |
-| Its p99 | 17 | 27 to 90 | 29 to 322 |
-| A hub's slice at the peak: p99, ms | 25 | 62 to 651 | 741 to 2,474 |
-| Its deciding thread | half as busy | 56 to 64% | 61 to 65% |
-| Packets for a write and its read, at 1 ms | 19 | 16.9 to 17.1 | 22.9 to 24.1 |
-| The same at 3 ms | 14 | 14.4 to 14.5 | 23.6 to 23.9 |
-| A plain update's p50 at 1 ms | | **9.3 to 9.8** | 7.5 to 9.6 |
-| A hub at twice the peak: a move's p50 | a p99 of 25 ms | 3.2 to 5.0 s | 3.7 to 5.6 s |
-| Five groups flat out: writes per CPU-second | 2,200 | 1,140 to 1,240 | 1,070 to 1,250 |
-| `hot`: moves a second | no slower | **4,160 to 4,970** | 4,540 to 5,250 |
-| The busiest item's capacity, moves a second | 450 | not measured again | [176 to 197](slice-baseline.md) |
-| One group, over an unsharded MongoDB | 4 times | [1.4 to 1.6](../decisions/claiming-writes.md) | 1.2 to 1.5 |
-| Work done under overload, against the best rate: a full primary; a full router (one run) | 95% | 64%; 76% | 70%; 62% |
-| Twice the peak for 10 s drains in (one run) | 10 s | 5 s | not alike |
-| Reruns for each move that reads and then writes; p99 over p50 | 0.02; 3 | 1.31; 1.7 | 1.22; 1.6 |
-| Moves' share of the writes beside a full hub | 14% | 14.0% | 15.3% |
-| Other items' p99 beside a crowded item, over their usual | 1.25 | 1.42 | 1.90 |
-| Writes that [the backlog's script](../decisions/the-gate.md) ends owing, in seconds' worth | under 2 | 0.2 to 2.3 | it did not drain |
-| [Bytes that stay for each write](../decisions/packing-the-ledger.md) | under 4 | 1.72 | 4.23 |
-| [Events a second to the archive](../decisions/change-feeds.md), with two processes | 300,000 | 208,000 to 328,000 | 163,000 to 227,000 |
-| [To a stream with `updateLookup`](../decisions/lookups-in-batches.md) | 150,000 | 46,000 to 50,000 | 9,000 to 10,000 |
-| [Forming 60 groups](../decisions/forming-from-a-topology.md) | one step | one, of 19 s | 183 files and 60 commands |
-| 300 transactions on one document, with a default pool | 3 s | 2.1 to 2.2 | 2.0 to 2.3 |
-| `make demo` on a new machine | 6 min | not timed | its build took 5.5 and 6.7 min |
-| Open scripts of bugs, apart from limits | 5 | 7 | 9 |
+| Writes a second on 60 groups, through a stock driver | 70,000 | not run | [67,000 at best, falling behind](where-the-time-goes.md) |
+| A move's p99 there | 25 ms | not run | 696 ms at half the peak, with round trips of 2.4 ms and more |
+| [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms | 12; 17 | 18.7; 81 | 17 to 18; 27 to 90 |
+| The busiest item's capacity there, moves a second | 450 | about 200 | 176 to 197 |
+| [Shared increments of money](../decisions/sharing-money.md), a second (integers make 3,300 to 3,600) | as integers | 2,400 to 4,200 | 260 to 340 |
+| [A hub's deciding thread](../decisions/the-hubs-thread.md) at the peak, with a change that was then taken back | half as busy | 68 to 73% | 83 to 87% |
+| A hub at twice the peak: writes a second (one run) | 11,000 | 6,000 | 4,800 |
+| Packets for a write and its read, at 1 ms; at 3 ms† | 19; 14 | 17; 14.5 | |
+| Five groups flat out: writes per CPU-second, by [the routers' changes](../decisions/what-a-request-costs-a-router.md) alone | 2,200 | 1,270 to 1,310 | 1,230 to 1,300 |
+| One group, over an unsharded MongoDB† | 4 times | 1.4 to 1.6 | |
+| [One slow machine](../decisions/slow-machines.md), in the simulator: a move's p99 over its usual, after 10 s | 1.5 | 1.0 to 1.2 | 5.5 to 10 |
+| The same with processes (one run each) | 1.5 | 1.2 to 1.53 | 8 to 32 |
+| [300 groups over 60](three-hundred-groups.md), in the simulator: messages for a write; a router's idle cost | 1.25 | 1.13; **4.9** | |
 
-The move and the busiest item, the long jobs, unique indexes, changing a shard key and the standby have not been begun.
+## Overload
+
+| | Target | [Now](../decisions/a-gate-for-rushes-and-jitter.md) | Before |
+|---|--:|--:|--:|
+| Work done against the best rate: a full primary; a full router (one run) | 95% | 83%; 81% | 64%; 76% |
+| Reruns for each move that reads and then writes (one run) | 0.02 | 0.044 | 1.31 |
+| Back on target after every group pauses for 3 s (one run) | 5 s | 9 s | not measured |
+| Twice the peak for 10 s drains in (one run)† | 10 s | 5 s | |
+| Moves' share of the writes beside a full hub† | 14% | 14.0% | |
+| Other items' p99 beside a crowded item, over their usual† | 1.25 | 1.42 | |
+| The backlog's script passes | ten times in a row | four times of seven | |
+
+## Size, and the long jobs
+
+| | Target | Now | Before |
+|---|--:|--:|--:|
+| [Backup of one group](../decisions/backups-in-slices.md), MB a second, of 2 GB in memory | 200 | 404 to 413 | 54, beyond memory |
+| Its restore | 200 | 98 to 103 | 39, likewise |
+| [Moving a range](../decisions/copies-that-give-way.md), MiB a second; a move's p99 over its usual | 100; 2 | 35 to 41; 2.3 to 2.8 | 27; 5.0 to 7.8 |
+| Resync, likewise | 250; 2 | 191 to 209; 1.3 to 1.5 | 56; 1.1 |
+| [Bytes that stay for each write](../decisions/packing-the-ledger.md) | under 4 | unchanged | 1.72 |
+| [Events a second to the archive](../decisions/change-feeds.md), with two processes | 300,000 | not run | 208,000 to 328,000 |
+| [To a stream with `updateLookup`](../decisions/lookups-in-batches.md) | 150,000 | not run | 46,000 to 50,000 |
+
+## New features, and the rest
+
+| | Target | Now |
+|---|--:|--:|
+| [An insert under a unique index that spans groups](../decisions/unique-across-groups.md), in ms | a two-group transaction: 3.4 to 3.6 | 2.5 to 2.6 |
+| [A standby](../decisions/a-standby-cluster.md) of one or two groups, 82 ms away: its lag's p99 | 3 s | 1.4 to 1.9 s |
+| What it can apply, over what its source can take | 1.5 | 2.5 |
+| From `promote` to the first write | 10 s | 0.33 s |
+| The source's move p99, over that with no standby | 1.1 | 1.3 to 2.0 |
+| [Forming 60 groups](../decisions/forming-from-a-topology.md) | one step | one, of 19 s |
+| `make demo` on a new machine | 6 min | not timed; its build took 5.5 and 6.7 min |
+| Open scripts of bugs, apart from limits | 5 | 6 |
+
+Changing a shard key has not been begun.
