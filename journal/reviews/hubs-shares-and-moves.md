@@ -53,7 +53,7 @@ The `upgrade` drill from 0.4.0 to 93542077 passes with its undoing, with workers
 | Drafted reads of three indexes, at old snapshots and in transactions, against a scan | 9,851 reads | 0 |
 | A range that moves while its documents change, die and take new shard keys, with primaries killed | 16 moves, 234,593 updates | 0 |
 
-The changed tests of `test_indexes`, `test_pairs` and `fresh_after_decision` follow changes of design, and are as strict. Hand-overs from slow machines were only read, since no run had zones.
+The changed tests of `test_indexes`, `test_pairs` and `fresh_after_decision` follow changes of design, and are as strict. With `--zones`, 90 s of transactions and bulk inserts at a load of 70 caused no hand-over; no machine was made slow.
 
 ## Left open
 
