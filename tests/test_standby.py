@@ -24,7 +24,8 @@ from tools import awkward_documents, contents, definition, finish, started, wait
 from drills.launcher import paused
 
 WRITES_BLOCKED, OUTCOME_UNKNOWN, TOO_OLD, DUPLICATE_KEY = 371, 900021, 225, 11000
-PASSWORD = "one for both clusters"
+LOGIN_FAILED, PASSWORD = 18, "one for both clusters"
+FOLLOWERS_ROLES = ["backup", "restore", "clusterManager"]
 ACCOUNTS, BALANCE = 40, 100
 
 
@@ -448,10 +449,10 @@ def test_a_unique_value_may_go_from_group_to_group_while_both_clusters_grow():
 
 
 def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promoted():
-    def log_in(cluster: Cluster, name: str, *roles: str) -> tuple[MongoClient, str]:
+    def log_in(cluster: Cluster, name: str) -> tuple[MongoClient, str]:
         uri = cluster.report()["uri"]
         client = MongoClient(uri, username="admin", password=PASSWORD)
-        client.admin.command("createUser", name, pwd=PASSWORD, roles=["backup", "clusterManager", *roles])
+        client.admin.command("createUser", name, pwd=PASSWORD, roles=FOLLOWERS_ROLES)
         return client, uri.replace("//", f"//{name}@")
 
     def lag_s() -> float:
@@ -463,7 +464,7 @@ def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promote
         Cluster.running(1, settings={"auth": "true", "tls": "true"}) as source,
         Cluster.running(1, settings={"auth": "true"}) as standby,
     ):
-        (near, source_uri), (far, standby_uri) = log_in(source, "reader"), log_in(standby, "writer", "restore")
+        (near, source_uri), (far, standby_uri) = log_in(source, "reader"), log_in(standby, "writer")
         with near, far:
             near.shop.tokens.create_index("at", expireAfterSeconds=5)
             near.shop.tokens.insert_one({"_id": "lasting"})
@@ -481,3 +482,42 @@ def test_it_needs_only_the_manuals_roles_and_expires_nothing_until_it_is_promote
                     waybill("standby", "promote", "--planned", "--uri", standby_uri, password=PASSWORD)
             eventually(lambda: far.shop.tokens.count_documents({}) == 0, "the tokens expire")
             assert [user["user"] for user in far.shop.command("usersInfo")["users"]] == ["ann"]
+
+
+@pytest.mark.parametrize("flag", ["--planned", "--without-source"])
+def test_an_old_source_that_follows_in_its_turn_gives_up_its_users(flag):
+    def follow(source: Cluster, standby: Cluster, flag: str) -> None:
+        source_uri, standby_uri = (cluster.uri.replace("//", "//follower@") for cluster in (source, standby))
+        with started("standby", "follow", "--from", source_uri, "--to", standby_uri, password=PASSWORD) as follower:
+            wait_for(follower, "the standby has reached")
+        waybill("standby", "promote", flag, "--uri", standby_uri, password=PASSWORD)
+
+    def count_as(user: str, password: str) -> int:
+        with MongoClient(old.uri, username=user, password=password) as client:
+            return client.shop.things.count_documents({})
+
+    with (
+        mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD),
+        Cluster.running(1, settings={"auth": "true"}) as old,
+        Cluster.running(1, settings={"auth": "true"}) as new,
+        MongoClient(old.uri, username="admin", password=PASSWORD) as near,
+        MongoClient(new.uri, username="admin", password=PASSWORD) as far,
+    ):
+        for client in (near, far):
+            client.admin.command("createRole", "follows", privileges=[], roles=FOLLOWERS_ROLES)
+            client.admin.command("createUser", "follower", pwd=PASSWORD, roles=["follows"])
+        near.admin.command("createRole", "clerk", privileges=[], roles=["readAnyDatabase"])
+        for user in ("bob", "eve"):
+            near.admin.command("createUser", user, pwd="old", roles=["readAnyDatabase"])
+        near.shop.things.insert_one({})
+        follow(old, new, flag)
+        far.admin.command("dropUser", "eve")
+        far.admin.command("dropRole", "clerk")
+        far.admin.command("updateUser", "bob", pwd="new")
+        near.drop_database("shop")
+        follow(new, old, "--planned")
+        assert count_as("bob", "new") == 1
+        for user in ("bob", "eve"):
+            with fails(LOGIN_FAILED):
+                count_as(user, "old")
+        assert [role["role"] for role in near.admin.command("rolesInfo", 1)["roles"]] == ["follows"]

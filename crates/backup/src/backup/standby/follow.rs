@@ -21,7 +21,7 @@ use super::reader::{NOT_FINALISED, SourceSilent, Step, Steps};
 use super::records::{ALL, CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, SOURCE, Source, record};
 use super::show_time;
 use super::target::{ModeChange, Standby, Status, count_damage, read_record};
-use super::users::list_principals;
+use super::users::choose_own;
 use crate::backup::archive::Outline;
 use crate::backup::snapshot::cluster_id;
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, may_pass};
@@ -128,13 +128,18 @@ impl FollowArgs {
             resumed.is_none() || is_same_source,
             "this cluster is the standby of another source, and nothing was changed"
         );
+        // A source that was lost, and has come back, does not know that its standby took over.
+        let mut has_served = ["stopped", "promoted"].contains(&status.state.as_str());
+        if resumed.is_none() && !has_served && of_source.state == "promoted" {
+            has_served = read_record::<Source>(from, SOURCE)?.is_some_and(|earlier| earlier.cluster == own_cluster);
+        }
 
         let change = ModeChange::new(ModeKind::Standby, status.serial);
         change.make(client).context("nothing was changed")?;
         let mut standby = Standby::join(to, 0, change.serial)?;
         let mut source = match resumed {
             Some(source) => source,
-            None => begin(&mut standby, cluster, own_cluster)?,
+            None => begin(&mut standby, cluster, own_cluster, has_served)?,
         };
         (source.uri, source.hosts) = (without_password(&self.from), Deployment::hosts_in(&self.from)?.join(","));
         standby.keep(&[record(SOURCE, &source)?])?;
@@ -145,7 +150,7 @@ impl FollowArgs {
 }
 
 /// For a cluster that has just become a standby, and so takes no more writes.
-fn begin(standby: &mut Standby, cluster: String, own_cluster: String) -> Result<Source> {
+fn begin(standby: &mut Standby, cluster: String, own_cluster: String, has_served: bool) -> Result<Source> {
     let client = &mut standby.client;
     for database in list_databases(client)? {
         if let Some(name) = list_names(client, &database)?.pop() {
@@ -153,10 +158,10 @@ fn begin(standby: &mut Standby, cluster: String, own_cluster: String) -> Result<
             bail!("{database}.{name} has just been made, and only an empty cluster can become a standby");
         }
     }
-    let (own_principals, began) = (list_principals(client)?, client.cluster_time()?);
     // The source's record goes first. Without it, a later run comes here again.
     standby.forget(SOURCE, |_| false)?;
     standby.forget(ALL, |_| false)?;
+    let (own_principals, began) = (choose_own(standby, has_served)?, standby.client.cluster_time()?);
     Ok(Source { cluster, uri: String::new(), hosts: String::new(), standby: own_cluster, own_principals, began })
 }
 

@@ -15,7 +15,7 @@ use super::records::{Source, USERS, record};
 use super::target::{Standby, read_record};
 use crate::backup::snapshot::{at, pick_time};
 use crate::backup::users::{restore_roles, restore_users};
-use crate::client::{ADMIN, Client, code_of};
+use crate::client::{ADMIN, Client, code_of, documents};
 use crate::hex;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,8 +24,23 @@ struct Applied {
     principals: Vec<(String, String)>,
 }
 
-/// The keys of the cluster's users and roles.
-pub(super) fn list_principals(client: &mut Client) -> Result<Vec<String>> {
+/// The keys of those that a new standby keeps as its own. In a cluster that `has_served` applications, that is only the follower's login and
+/// its roles. The rest are out of date, so they are recorded as the source's, to be replaced or dropped.
+pub(super) fn choose_own(standby: &mut Standby, has_served: bool) -> Result<Vec<String>> {
+    let all = list_principals(&mut standby.client)?;
+    if !has_served {
+        return Ok(all);
+    }
+    let status = standby.client.run(ADMIN, &rawdoc! {"connectionStatus": 1})?;
+    let login = status.get_document("authInfo")?;
+    let own = [documents(login, "authenticatedUsers")?, documents(login, "authenticatedUserRoles")?].concat();
+    let own = own.into_iter().map(key_of).collect::<Result<Vec<_>>>()?;
+    let principals = all.into_iter().filter(|key| !own.contains(key)).map(|key| (key, String::new())).collect();
+    standby.keep(&[record(USERS, &Applied { principals })?])?;
+    Ok(own)
+}
+
+fn list_principals(client: &mut Client) -> Result<Vec<String>> {
     let time = pick_time(client)?.0;
     let command = rawdoc! {"listSnapshot": 1, "onlyUsers": true, "readConcern": at(time)};
     client.all(ADMIN, &command)?.iter().map(|listed| key_of(listed)).collect()
