@@ -236,6 +236,18 @@ def test_it_holds_what_the_source_does_and_takes_no_writes_of_its_own():
             assert "warning" not in finish(follower)
 
 
+def test_sharding_a_collection_that_is_in_use_costs_no_copy():
+    with Pair.running(2, 3) as pair, pair.following() as follower:
+        for things in (pair.near.shop[f"things{number}"] for number in range(8)):
+            things.insert_one({"_id": 0, "site": 0})
+            with repeating(lambda _, things=things: things.update_one({"_id": 0}, {"$inc": {"count": 1}}), 2):
+                shard(things, {"site": "hashed"})
+        pair.catch_up()
+        pair.assert_alike()
+        follower.send_signal(signal.SIGTERM)
+        assert "copied again" not in finish(follower)
+
+
 def test_after_the_source_is_lost_it_opens_at_one_time_and_knows_what_it_holds():
     with Pair.running(2, 3) as pair:
         near, far = pair.near, pair.far

@@ -45,6 +45,8 @@ Two models check the fence and the switch, `standby` and `switch`, and each fail
   The drill had passed without meeting that, and the test that pauses the router found it. A standby's catalog is now also told of a lost group, as other voters are.
 - **`promote` failed while a batch was in doubt.** Its first reading of the status had a limit of 5 s, which was meant for the console. The test that holds a batch after its votes found it.
 - **`promote` stopped a healthy source before it had heard from the standby's groups.** With one of them down, neither cluster took writes. An independent check found that. It now asks them first, which leaves only a group that fails during the switch.
+- **Going back brought dropped users back.** The emptied source kept all its users as its own, with their old passwords. The same check found that. A cluster that has served now keeps only the follower's login.
+- **Sharding a collection that was being updated cost a whole copy,** every time that the check tried. For a moment its group records changes without the shard key, and the standby had spread it by then. The router now looks such a document up.
 - **The manual's roles were too few.** The follower lists the standby's own users, which needs `backup` there. Nothing had been run with logins.
 - **The first benchmark saturated its source,** with two groups on four cores, so the move's p99 of 70 ms said nothing about the follower.
 

@@ -3,18 +3,22 @@
 //! Invariant: every request begins by naming the follower, and the changes to one document are run in their order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bson::raw::CString;
 use bson::spec::BinarySubtype;
-use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
+use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Route, SystemCollection};
-use waybill_document::{Code, KeyPattern, field, trusted};
-use waybill_protocol::{Change, Document, GroupId, Replicated, Statement, StatementResult, Writer};
+use waybill_document::{Code, KeyPattern, Version, encode_id, field, trusted};
+use waybill_protocol::{
+    Change, Document, GroupId, Query, Replicated, Statement, StatementResult, Writer, Yield, document_key,
+};
 
 use super::op::Applied;
 use super::send::Round;
-use crate::error::{Cause, Result, unexpected_reply};
+use crate::error::{Cause, Fault, Result, unexpected_reply};
 use crate::operation::{Operation, perform};
+use crate::read::{Scan, ScanPlan, shared};
 
 /// What a change event says of one document.
 pub struct SourceChange {
@@ -40,6 +44,11 @@ impl Operation {
             while !unsent.is_empty() {
                 let lacking = || Cause::new(Code::StandbyDiverged, format!("the standby lacks {namespace}"));
                 let route = self.route_to_write(namespace, false).await?.ok_or_else(lacking)?;
+                if let Some(first) = unsent.front_mut().filter(|first| first.is_unplaced(&route))
+                    && Fault::unless_moved(Box::pin(self.supply_key(&route, first)).await)?.is_none()
+                {
+                    continue;
+                }
                 let (round, sent) = self.next_round(Writer::Follower(follower), &route, &mut unsent).await?;
                 let mut stale = Vec::new();
                 for run in self.send_round(&route, round, None, true).await? {
@@ -55,7 +64,38 @@ impl Operation {
         })
     }
 
-    /// Takes changes until some group's request is full.
+    /// For a change that `is_unplaced`, once all earlier ones have run. It fails if the change would move its document.
+    async fn supply_key(&mut self, route: &Arc<Route>, change: &mut SourceChange) -> Result<(), Fault> {
+        let pattern = route.shard_key().ok_or_else(|| lacks_key(route))?;
+        let id_of = |document: &Document| encode_id(field(trusted(document), "_id")?).ok();
+        let id = field(trusted(&change.key), "_id").ok_or_else(|| lacks_key(route))?;
+        let mut equal = RawDocumentBuf::new();
+        equal.append(cstr!("$eq"), id);
+        let query = Query { filter: shared(rawdoc! { "_id": equal }), sort: None, hint: None };
+        let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Documents)).await?;
+        let mut found = None;
+        // Under a collation, the filter finds other `_id`s too.
+        while let Some((_, document)) = scan.next(self).await? {
+            found = found.or(Some(document).filter(|it| id_of(it) == id_of(&change.key)));
+        }
+        let before = found.ok_or_else(|| lacks_key(route))?;
+        let stays = |after: &RawDocument| pattern.has_identical_shard_keys(trusted(&before), after);
+        let stays = match &change.kind {
+            SourceChangeKind::Delete => true,
+            SourceChangeKind::Insert(after) | SourceChangeKind::Replace(after) => stays(trusted(after)),
+            SourceChangeKind::Update(description) => {
+                let mut after = Version::of(trusted(&before));
+                after.update(trusted(description)).is_ok() && stays(&after.document)
+            }
+        };
+        if !stays {
+            return Err(lacks_key(route).into());
+        }
+        change.key = shared(document_key(Some(pattern.as_document().as_bytes()), &before));
+        Ok(())
+    }
+
+    /// Takes changes until some group's request is full, or one has to be looked up.
     async fn next_round(
         &self,
         writer: Writer,
@@ -64,7 +104,7 @@ impl Operation {
     ) -> Result<(Round, Vec<(GroupId, SourceChange)>), Cause> {
         let (mut round, mut sent, mut loads) = (Round::default(), Vec::new(), BTreeMap::new());
         let mut pacer = self.worker.pacer();
-        while let Some(change) = unsent.pop_front() {
+        while let Some(change) = unsent.pop_front_if(|next| sent.is_empty() || !next.is_unplaced(route)) {
             pacer.pause_if_due().await;
             let ((group, replicated), size) = (change.placed(route)?, change.bytes());
             let (count, bytes) = loads.entry(group).or_insert_with(|| {
@@ -114,6 +154,14 @@ impl SourceChange {
         }
     }
 
+    /// Its group recorded it without the shard key, just after the collection was sharded, and the standby has spread the collection since.
+    fn is_unplaced(&self, route: &Route) -> bool {
+        let lacks = |pattern: &KeyPattern| pattern.paths().any(|path| field(trusted(&self.key), path).is_none());
+        !matches!(self.kind, SourceChangeKind::Insert(_))
+            && route.groups().len() > 1
+            && route.shard_key().is_some_and(lacks)
+    }
+
     fn placed(&self, route: &Route) -> Result<(GroupId, Replicated), Cause> {
         let target = || target_of(trusted(&self.key), route);
         Ok(match &self.kind {
@@ -150,12 +198,13 @@ fn target_of(document_key: &RawDocument, route: &Route) -> Result<(GroupId, Docu
             route.owner_of_key(&key)
         }
         (None, [group]) => *group,
-        (None, _) => {
-            let message = format!("a change to {} lacks the standby's shard key", route.entry().namespace);
-            return Err(Cause::new(Code::StandbyDiverged, message));
-        }
+        (None, _) => return Err(lacks_key(route)),
     };
     Ok((group, only.into_bytes().into()))
+}
+
+fn lacks_key(route: &Route) -> Cause {
+    Cause::new(Code::StandbyDiverged, format!("a change to {} lacks the standby's shard key", route.entry().namespace))
 }
 
 /// The document that has these values at these dotted paths.
