@@ -191,6 +191,30 @@ def test_a_value_is_free_once_its_document_is_deleted_changed_expired_or_aborted
     parcels.insert_many({"customer": second, "tracking": it} for it in ("deleted", "changed", "expired"))
 
 
+def test_a_transaction_that_swallows_another_groups_duplicate_cannot_commit(db: Database, parcels: Collection) -> None:
+    """Its own group has made the write, and is not the one to refuse it."""
+    first, second = one_customer_per_group(parcels)[:2]
+    parcels.insert_many([{"customer": first, "tracking": 1}, {"customer": second, "tracking": 2}])
+    for write in [InsertOne({"customer": second, "tracking": 1}), UpdateOne({"customer": second}, {"$set": {"tracking": 1}})]:
+        with db.client.start_session() as session:
+            session.start_transaction()
+            with pytest.raises(BulkWriteError, match="E11000"):
+                parcels.bulk_write([write], ordered=False, session=session)
+            with pytest.raises(OperationFailure):
+                session.commit_transaction()
+    assert sorted(it["tracking"] for it in parcels.find()) == [1, 2]
+
+
+def test_an_index_that_would_span_groups_is_neither_prepared_nor_converted(db: Database) -> None:
+    shard(db.parcels, BY_CUSTOMER).create_index("tracking")
+    for option in ("prepareUnique", "unique"):
+        with fails(72):
+            db.command("collMod", "parcels", index={"name": "tracking_1", option: True})
+    db.prepared.create_index("tracking", prepareUnique=True)
+    with fails(72):
+        shard(db.prepared, BY_CUSTOMER)
+
+
 def test_racing_upserts_by_the_value_make_one_document(parcels: Collection) -> None:
     def count(customer: int) -> None:
         for tracking in range(20):

@@ -1,7 +1,9 @@
 """A unique index that is refused for lacking the shard key (67) is neither logged as a refusal nor counted, so `WaybillFeatureRefused` stays quiet.
 
 That is the very example in its runbook (docs/operating.md): "mongoose carries on without a unique index that was refused, and then stores duplicates. The router
-logs `refused a feature`". Any Mongoose schema with `tracking: {unique: true}` on a sharded collection meets it. Only the audit log has a trace."""
+logs `refused a feature`". Any Mongoose schema with `tracking: {unique: true}` on a sharded collection meets it. Only the audit log has a trace.
+
+Such an index is now made, so this asks for `prepareUnique`, which is still refused there."""
 import pymongo
 from pymongo.errors import OperationFailure
 
@@ -13,8 +15,8 @@ def finding():
         client = pymongo.MongoClient("127.0.0.1", cluster.port)
         client.admin.command("shardCollection", "freight.bookings", key={"_id": "hashed"})
         try:
-            client.freight.bookings.create_index("tracking", unique=True)
-            return False, "the index was made"
+            client.freight.bookings.create_index("tracking", prepareUnique=True)
+            raise AssertionError("the index was made, so nothing was refused")
         except OperationFailure as error:
             code = error.code
         client.freight.bookings.insert_many([{"tracking": "T-1"}, {"tracking": "T-1"}])

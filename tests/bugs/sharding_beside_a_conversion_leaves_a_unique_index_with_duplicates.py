@@ -8,7 +8,9 @@ Promises broken: P59 (accepted unique indexes hold everywhere, and weaker ones a
 
 Cause: `index_for_shard_key`, in crates/catalog/src/indexes.rs, judges an index by `spec`, and not by `enforced_spec`, so it overlooks a
 conversion that has begun. `shard_in_place` waits for builds and asks again, but an empty collection goes by `begin_sharding`, which does not.
-0.3.0 does not have it, since its unique copy was an index like any other."""
+0.3.0 does not have it, since its unique copy was an index like any other.
+
+A conversion that has ended no longer refuses the sharding, since its index can span groups. So both may be acknowledged, and the index must then hold."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -31,6 +33,7 @@ def succeeds(action, *arguments, **options):
 
 def finding():
     with Cluster(groups=2, cache_mib=64) as cluster, cluster.client() as client, ThreadPoolExecutor() as pool:
+        both = 0
         for number in range(ROUNDS):
             pallets = client.freight[f"pallets{number}"]
             pallets.create_index("seal")
@@ -41,10 +44,11 @@ def finding():
             is_sharded = succeeds(client.admin.command, "shardCollection", pallets.full_name, key={"depot": "hashed"})
             if converted.result() and is_sharded and pallets.index_information()["seal_1"].get("unique"):
                 stored = sum(succeeds(pallets.insert_one, {"depot": depot, "seal": "A1"}) for depot in range(30))
-                backup = waybill("backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup"))
-                line = f"in round {number + 1} both were acknowledged; {stored} pallets have one unique seal; a backup exits {backup.returncode}"
-                return stored > 1 or backup.returncode != 0, line
-        return False, f"in {ROUNDS} rounds, no sharded collection was left with that index unique"
+                if stored != 1:
+                    return True, f"in round {number + 1} both were acknowledged; {stored} pallets have one unique seal"
+                both += 1
+        backup = waybill("backup", "--uri", cluster.uri, "--out", os.path.join(cluster.temp, "backup"))
+        return backup.returncode != 0, f"the index held in all {both} of {ROUNDS} rounds that left it sharded and unique; a backup exits {backup.returncode}"
 
 
 run(finding)
