@@ -29,6 +29,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [A check of conversions to unique, capped collections, `$merge` and `$out`](check-of-the-fixes-to-definitions.md) | 2027-01-09 | record |
+| [An independent check of unique indexes that span groups, and of shared money](check-of-spanning-indexes.md) | 2027-01-10 | record |
 
 ## Limits
 
