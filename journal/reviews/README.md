@@ -64,6 +64,7 @@ Checks and hunts, and the tools that they used.
 | [The last drills, on the release build of 481c09dc](check-of-the-release-build-481c09dc.md) | 2027-01-09 | record |
 | [The seeds that had failed, run again](check-of-the-old-seeds.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
+| [An independent check of incremental backups, and of moves that are read on workers](incremental-backups-and-moves.md) | 2027-01-10 | record |
 | [An independent check of drafted reads, wider shares, the gate's ramp and quicker moves](hubs-shares-and-moves.md) | 2027-01-10 | record |
 | [An independent check of the gate, refusals, shared links and riders](gate-links-and-riders.md) | 2027-01-10 | record |
 
