@@ -15,6 +15,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the cut-over, import, export and time series in dumps](check-of-the-fixes-to-imports-and-migrations.md) | 2027-01-09 | record |
 | [An independent check of the last fixes](check-of-the-second-fixes.md) | 2027-01-09 | record |
 | [An independent check of upgrades, backups, archives and migration](check-of-the-tools-before-the-last-landing.md) | 2027-01-09 | record |
+| [An independent check of the standby cluster](check-of-the-standby.md) | 2027-01-10 | record |
 | [An independent check of the tools, rebuilt indexes and long pasts](tools-indexes-and-long-pasts.md) | 2027-01-10 | record |
 
 ## Catalog
@@ -64,8 +65,8 @@ Checks and hunts, and the tools that they used.
 | [The last drills, on the release build of 481c09dc](check-of-the-release-build-481c09dc.md) | 2027-01-09 | record |
 | [The seeds that had failed, run again](check-of-the-old-seeds.md) | 2027-01-09 | record |
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
-| [An independent check of incremental backups, and of moves that are read on workers](incremental-backups-and-moves.md) | 2027-01-10 | record |
 | [An independent check of drafted reads, wider shares, the gate's ramp and quicker moves](hubs-shares-and-moves.md) | 2027-01-10 | record |
+| [An independent check of incremental backups, and of moves that are read on workers](incremental-backups-and-moves.md) | 2027-01-10 | record |
 | [An independent check of the gate, refusals, shared links and riders](gate-links-and-riders.md) | 2027-01-10 | record |
 
 ## Queries
