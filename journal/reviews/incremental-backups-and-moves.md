@@ -27,7 +27,7 @@ Each was compared byte for byte with the source at its time.
 - **With 0.4.0:** its cluster, a half-upgraded one, `finalize` during a backup, and its tool on a new cluster. It accepts a sliced backup, and refuses a layered one by its format.
 - **Restores:** in two parts with drafts forced on, killed and resumed across an election, into 0.4.0, and from an encrypted archive whose base was over 50 MiB.
 
-One more chain was void, since its build had no `--slice-bytes`. A drop on a full disk, a lost group and logins were not run.
+One more chain was void, since its build had no `--slice-bytes`. A drop during a backup, with the disk's reserve raised beyond its size, made it start again as documented. A lost group and logins were not run.
 
 ## Moves
 
