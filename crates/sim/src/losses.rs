@@ -17,7 +17,8 @@ use crate::network::Process;
 use crate::violation::{Promise, Violation, ensure, violation};
 use crate::world::{Death, Shape, World};
 
-const SEEDS: u64 = 24;
+/// The rarest story, in which `JudgeAfterListing` matters, comes up in about one seed of eleven.
+const SEEDS: u64 = 72;
 const ROUTERS: usize = 2;
 const LOST: GroupId = GroupId(0);
 const NAME: &str = "papers";
