@@ -1,9 +1,9 @@
 """A source has two standbys, and hands over to one. The other goes on following it. When the old source is emptied, so that it can follow its
 successor, that standby is emptied too. It says `following`, with no lag, so no alert tells that there is no copy left in its region.
 
-Promise broken: docs/standby.md's, that a source may have several standbys. Its runbook now has the other followers stopped first.
+Promise broken: docs/standby.md's, that a source may have several standbys.
 
-Cause: crates/backup/src/backup/standby/follow.rs asks for the source's mode only as it starts, and only whether that is a standby."""
+Cause: crates/backup/src/backup/standby/follow.rs asked for the source's mode only as it started, and only whether that was a standby."""
 import subprocess
 
 from _cluster import BINARY, Cluster, poll, require, run
@@ -19,7 +19,7 @@ def finding() -> tuple[bool, str]:
                 # This is what the other standby's promotion sends.
                 near.admin.command({"changeClusterMode": "stopped", "from": 0, "serial": 1})
                 near.drop_database("bank")
-                is_emptied = poll(lambda: not far.bank.accounts.find_one(), 60)
+                is_emptied = poll(lambda: not far.bank.accounts.find_one() or follower.poll() is not None, 60) and not far.bank.accounts.find_one()
                 state = far.admin.command("standbyStatus")["state"]
             finally:
                 follower.kill()

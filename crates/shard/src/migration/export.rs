@@ -40,7 +40,7 @@ const BATCHES_PER_SECOND: usize = 64;
 const PACED_ROWS_MAX: usize = 256;
 /// A batch may miss the listing, and then its documents. After this many misses, what is fetched is not staying in memory.
 const MISSES_MAX: u8 = 4;
-/// A worker that waits for the disk reads no more than this, or its node would take it to have hung.
+/// A worker that waits for the disk reads no more than this, since it makes one read at a time.
 const WAITING_ROWS_MAX: usize = 16;
 const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.

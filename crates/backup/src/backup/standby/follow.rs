@@ -16,6 +16,7 @@ use waybill_protocol::ModeKind;
 
 use super::applier::Applier;
 use super::copy::Copier;
+use super::events::Event;
 use super::install::install;
 use super::reader::{NOT_FINALISED, SourceSilent, Step, Steps};
 use super::records::{ALL, CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, SOURCE, Source, record};
@@ -227,6 +228,7 @@ impl Follower<'_> {
         let checkpoint = match held {
             Some(held) if !*needs_copy && unfinished.is_none() && held.damage.standby == damage.standby => held,
             earlier => {
+                self.check_source_serves(client)?;
                 ensure!(
                     earlier.as_ref().is_none_or(|it| it.damage.source == damage.source) || self.accepts_source_loss,
                     Fatal(
@@ -248,6 +250,7 @@ impl Follower<'_> {
         let (first, period) = (applier.checkpoint().position.clone(), Duration::from_secs_f64(self.pace.every_s));
         let steps = Steps::start(self.from, self.source.consumer(), first, period);
         let (mut reported, mut has_reached) = ((Instant::now(), 0), false);
+        let source = &mut Client::new(self.from, 0)?;
         loop {
             let step = match steps.next(SOURCE_PATIENCE) {
                 Err(error) if error.is::<SourceSilent>() && self.kind == ModeKind::Standby => {
@@ -261,6 +264,9 @@ impl Follower<'_> {
                 step => step?,
             };
             let ends_round = matches!(&step, Step::Changes(stretch) if stretch.end.is_some());
+            if matches!(&step, Step::Changes(stretch) if stretch.events.iter().any(Event::is_definition)) {
+                self.check_source_serves(source)?;
+            }
             applier.apply(step)?;
             let Checkpoint { position, reached, damage, .. } = applier.checkpoint().clone();
             steps.note_applied(position.time);
@@ -277,8 +283,20 @@ impl Follower<'_> {
                 reported = (Instant::now(), applier.changes_applied());
                 let is_whole = count_damage(&mut applier.standby().client)? == damage.standby;
                 ensure!(is_whole, NeedsCopy("the standby has lost a group, or had an old disk vouched for"));
+                self.check_source_serves(source)?;
             }
         }
+    }
+
+    /// A stopped source takes only drops, which empty it for another use. They must not reach the standbys that were not promoted.
+    fn check_source_serves(&self, source: &mut Client) -> Result<()> {
+        ensure!(
+            self.kind == ModeKind::Promoting || Status::fetch(source)?.kind()? != ModeKind::Stopped,
+            Fatal(
+                "the source has been stopped for a standby to be promoted, and has nothing more to follow. This one is kept as it is"
+            )
+        );
+        Ok(())
     }
 }
 
