@@ -58,6 +58,6 @@ A row marked † was not measured again, and is from [the last runs of release b
 | The source's move p99, over that with no standby | 1.1 | 1.3 to 2.0 |
 | [Forming 60 groups](../decisions/forming-from-a-topology.md) | one step | one, of 19 s |
 | `make demo` on a new machine | 6 min | not timed; its build took 5.5 and 6.7 min |
-| Open scripts of bugs, apart from limits | 5 | 6 |
+| Open scripts of bugs, apart from limits | 5 | 7 |
 
 Changing a shard key has not been begun.
