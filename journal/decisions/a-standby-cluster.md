@@ -27,16 +27,22 @@ Two models check the fence and the switch, `standby` and `switch`, and each fail
 
 ## Figures
 
-`python -m benchmarks.standby` ran `quick` builds on eight cores of a busy machine: four for the source and the job, and four for the standby and its follower, with 82 ms between them. Each figure is from one or two short runs.
+`python -m benchmarks.standby --groups 3 --seconds 15` ran a `quick` build of 986ef2d4 on a virtual machine of 32 cores: half for the source and the job, and half for the standby and its follower, with 81 ms between them.
+The host took 9, 63 and 2 s of CPU from the three runs.
 
-| | Target | Two groups, which saturated the source | One group |
-|---|--:|--:|--:|
-| Lag at the peak's rate, p99 | 3 s | 1.87 s | 1.43 and 1.68 s |
-| Writes a second applied, over the source's | 1.5 | 2.54: 6,255 over 2,461 | |
-| From `promote` to the first write | 10 s | 0.33 s | |
-| The source's move p99, over that with no standby | 1.1 | 2.0: 142 ms over 70 | **1.29**: 15.3 and 17.6 ms, over 10.5 and 15.0 |
+| | Target | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| Lag at the peak's rate, p99 | 3 s | 1.40 | 1.44 | 1.32 |
+| Writes a second that the source took | | 8,508 | 5,585 | 9,298 |
+| Writes a second applied, over that | 1.5 | 2.14 | 2.69 | 2.11 |
+| From `promote` to the first write | 10 s | 0.32 | 0.34 | 0.27 |
+| The source's move p99 with no standby, ms | | 15.0 | 20.7 | 17.2 |
+| With one, over that | 1.1 | **1.57** | **1.62** | **1.20** |
 
-**The last target was missed here.** The source records every change and its routers render them, on cores that had little to spare. It has yet to be measured on a source with room.
+**The last target was missed in every run,** and by 1.29 with one group on eight cores. No profile was taken. The source records every change, and a router renders each page of a feed without a pause; either may be the cause.
+The followed run also has the standby's load on the same host. The standby applied at most 19,600 writes a second, which is far below the peak of sixty groups. The data was small.
+
+The drill passed on seeds 1 to 5, each with ten faults. It lost at most 0.3 s of writes.
 
 ## What went wrong
 
@@ -54,4 +60,5 @@ Two models check the fence and the switch, `standby` and `switch`, and each fail
 
 - One thread of one router carries each batch. Nothing was run at sixty groups, where that is the likely limit. Several routers would have to share one transaction, or the rejected frontier be built.
 - A change of a definition is no part of a batch. A promotion that interrupts one names it.
+- One run of the test that loses a group hung, on a build that could not yet settle a batch. Its cause was not seen, and it has not recurred.
 - The simulator does not run a follower.
