@@ -52,10 +52,10 @@ A row marked † was not measured again, and is from [the last runs of release b
 | | Target | Now |
 |---|--:|--:|
 | [An insert under a unique index that spans groups](../decisions/unique-across-groups.md), in ms | a two-group transaction: 3.4 to 3.6 | 2.5 to 2.6 |
-| [A standby](../decisions/a-standby-cluster.md) of one or two groups, 82 ms away: its lag's p99 | 3 s | 1.4 to 1.9 s |
-| What it can apply, over what its source can take | 1.5 | 2.5 |
-| From `promote` to the first write | 10 s | 0.33 s |
-| The source's move p99, over that with no standby | 1.1 | 1.3 to 2.0 |
+| [A standby](../decisions/a-standby-cluster.md) of three groups, 81 ms away: its lag's p99 | 3 s | 1.3 to 1.4 s |
+| What it can apply, over what its source can take | 1.5 | 2.1 to 2.7; one router thread applies 19,600 writes a second at most |
+| From `promote` to the first write | 10 s | 0.3 s |
+| The source's move p99, over that with no standby | 1.1 | 1.2 to 1.6 |
 | [Forming 60 groups](../decisions/forming-from-a-topology.md) | one step | one, of 19 s |
 | `make demo` on a new machine | 6 min | not timed; its build took 5.5 and 6.7 min |
 | Open scripts of bugs, apart from limits | 5 | 7 |
