@@ -125,7 +125,7 @@ impl Operation {
         self.worker = Operations::of(&self.worker.writing_as(writer));
     }
 
-    pub async fn cluster_mode(&mut self) -> Result<ClusterMode> {
+    pub async fn current_mode(&mut self) -> Result<ClusterMode> {
         perform!(self, self.worker.cluster_mode())
     }
 

@@ -34,14 +34,14 @@ pub(crate) async fn define(
         return handler(call, operation).await;
     }
     // This is how a cluster that has handed over is emptied, to follow its successor.
-    if call.name == "dropDatabase" && operation.cluster_mode().await?.kind == ModeKind::Stopped {
+    if call.name == "dropDatabase" && operation.current_mode().await?.kind == ModeKind::Stopped {
         return handler(call, operation).await;
     }
     operation.write_as(Writer::Client);
     handler(call, operation).await?;
     // Another router may have finished the change after the writes were stopped, and so too late for the standby.
     if !call.options.in_transaction {
-        operation.cluster_mode().await?.admit(Writer::Client)?;
+        operation.current_mode().await?.admit(Writer::Client)?;
     }
     Ok(())
 }
