@@ -76,6 +76,11 @@ impl Event {
         format!("{:08x}{:08x}{}", self.time.time, self.time.increment, hex(&self.order))
     }
 
+    pub(super) fn is_drop(&self) -> bool {
+        let Change::Definition(event) = &self.change else { return false };
+        matches!(event.get_str("operationType"), Ok("drop" | "dropDatabase"))
+    }
+
     pub(super) fn is_definition(&self) -> bool {
         matches!(self.change, Change::Definition(_))
     }

@@ -70,6 +70,12 @@ pub(super) struct Pace {
 #[error("{0}")]
 pub(super) struct NeedsCopy(pub(super) &'static str);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the source has been stopped for a standby to be promoted, and may have been emptied since. This one keeps what it has"
+)]
+pub(super) struct SourceLeft;
+
 /// A failure that trying again would not mend.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -81,6 +87,8 @@ pub(super) struct Follower<'a> {
     pub(super) source: &'a Source,
     pub(super) pace: Pace,
     pub(super) accepts_source_loss: bool,
+    /// This very process stopped it, so nobody has begun to empty it.
+    pub(super) has_stopped_source: bool,
     /// `Promoting` if it is to drain a source that has been stopped, and then return.
     pub(super) kind: ModeKind,
     /// Of the mode that it has set.
@@ -103,7 +111,17 @@ impl FollowArgs {
         let (source, serial) = self.take_over(&mut Client::new(&from, 0)?, &to)?;
         eprintln!("The standby follows {}, as the consumer {}", source.hosts, source.consumer());
         let (pace, accepts_source_loss, kind) = (self.pace, self.accept_source_loss, ModeKind::Standby);
-        Follower { from: &from, to: &to, source: &source, pace, accepts_source_loss, kind, serial }.run()
+        Follower {
+            from: &from,
+            to: &to,
+            source: &source,
+            pace,
+            accepts_source_loss,
+            has_stopped_source: false,
+            kind,
+            serial,
+        }
+        .run()
     }
 
     /// Gives the serial of the mode that it sets.
@@ -129,6 +147,7 @@ impl FollowArgs {
             resumed.is_none() || is_same_source,
             "this cluster is the standby of another source, and nothing was changed"
         );
+        ensure!(of_source.kind()? == ModeKind::Writable, SourceLeft);
         // A source that was lost, and has come back, does not know that its standby took over.
         let mut has_served = ["stopped", "promoted"].contains(&status.state.as_str());
         if resumed.is_none() && !has_served && of_source.state == "promoted" {
@@ -140,7 +159,7 @@ impl FollowArgs {
         let mut standby = Standby::join(to, 0, change.serial)?;
         let mut source = match resumed {
             Some(source) => source,
-            None => begin(&mut standby, cluster, own_cluster, has_served)?,
+            None => begin(&mut standby, cluster, own_cluster, has_served, of_source.serial)?,
         };
         (source.uri, source.hosts) = (without_password(&self.from), Deployment::hosts_in(&self.from)?.join(","));
         standby.keep(&[record(SOURCE, &source)?])?;
@@ -151,7 +170,13 @@ impl FollowArgs {
 }
 
 /// For a cluster that has just become a standby, and so takes no more writes.
-fn begin(standby: &mut Standby, cluster: String, own_cluster: String, has_served: bool) -> Result<Source> {
+fn begin(
+    standby: &mut Standby,
+    cluster: String,
+    own_cluster: String,
+    has_served: bool,
+    mode_serial: i64,
+) -> Result<Source> {
     let client = &mut standby.client;
     for database in list_databases(client)? {
         if let Some(name) = list_names(client, &database)?.pop() {
@@ -163,7 +188,15 @@ fn begin(standby: &mut Standby, cluster: String, own_cluster: String, has_served
     standby.forget(SOURCE, |_| false)?;
     standby.forget(ALL, |_| false)?;
     let (own_principals, began) = (choose_own(standby, has_served)?, standby.client.cluster_time()?);
-    Ok(Source { cluster, uri: String::new(), hosts: String::new(), standby: own_cluster, own_principals, began })
+    Ok(Source {
+        cluster,
+        uri: String::new(),
+        hosts: String::new(),
+        standby: own_cluster,
+        own_principals,
+        began,
+        mode_serial,
+    })
 }
 
 impl Follower<'_> {
@@ -180,7 +213,11 @@ impl Follower<'_> {
             let is_lost =
                 code == Some(HISTORY_LOST) || code == Some(Code::StandbyDiverged.0) || error.is::<NeedsCopy>();
             let is_outage = may_pass(code) && !is_lost;
-            if error.is::<Fatal>() || code == Some(UNAUTHORIZED) || is_outage && self.kind == ModeKind::Promoting {
+            if error.is::<Fatal>()
+                || error.is::<SourceLeft>()
+                || code == Some(UNAUTHORIZED)
+                || is_outage && self.kind == ModeKind::Promoting
+            {
                 return Err(error);
             }
             let is_refused = !is_outage && ![Code::OutOfDiskSpace.0, Code::FollowerFenced.0].map(Some).contains(&code);
@@ -264,7 +301,7 @@ impl Follower<'_> {
                 step => step?,
             };
             let ends_round = matches!(&step, Step::Changes(stretch) if stretch.end.is_some());
-            if matches!(&step, Step::Changes(stretch) if stretch.events.iter().any(Event::is_definition)) {
+            if matches!(&step, Step::Changes(stretch) if stretch.events.iter().any(Event::is_drop)) {
                 self.check_source_serves(source)?;
             }
             applier.apply(step)?;
@@ -283,20 +320,24 @@ impl Follower<'_> {
                 reported = (Instant::now(), applier.changes_applied());
                 let is_whole = count_damage(&mut applier.standby().client)? == damage.standby;
                 ensure!(is_whole, NeedsCopy("the standby has lost a group, or had an old disk vouched for"));
-                self.check_source_serves(source)?;
+                if self.kind == ModeKind::Standby {
+                    self.check_source_serves(source)?;
+                }
             }
         }
     }
 
-    /// A stopped source takes only drops, which empty it for another use. They must not reach the standbys that were not promoted.
+    /// A stopped source takes only drops, which empty it for another use. They must not reach a standby that was not promoted in time.
     fn check_source_serves(&self, source: &mut Client) -> Result<()> {
-        ensure!(
-            self.kind == ModeKind::Promoting || Status::fetch(source)?.kind()? != ModeKind::Stopped,
-            Fatal(
-                "the source has been stopped for a standby to be promoted, and has nothing more to follow. This one is kept as it is"
-            )
-        );
+        ensure!(self.has_stopped_source || self.source.is_served_by(&Status::fetch(source)?)?, SourceLeft);
         Ok(())
+    }
+}
+
+impl Source {
+    /// Whether it has taken writes ever since the standby began to follow it.
+    pub(super) fn is_served_by(&self, status: &Status) -> Result<bool> {
+        Ok(status.kind()? == ModeKind::Writable && status.serial == self.mode_serial)
     }
 }
 

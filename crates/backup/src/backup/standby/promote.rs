@@ -16,7 +16,7 @@ use waybill_document::Code;
 use waybill_protocol::ModeKind;
 
 use super::applier::Applier;
-use super::follow::{Follower, Pace, ROUTER_SILENCE_MAX};
+use super::follow::{Follower, Pace, ROUTER_SILENCE_MAX, SourceLeft};
 use super::install::{drop_parts, install};
 use super::reader::SourceSilent;
 use super::records::{CHECKPOINT, Checkpoint, Followed, Position, SOURCE, Source};
@@ -59,7 +59,8 @@ pub struct PromoteArgs {
 /// How far the thread that stops the source has come.
 enum Stopping {
     Answered,
-    Stopped(Deployment),
+    /// With whether this process stopped it.
+    Stopped(Deployment, bool),
     /// It is as good as gone, for this reason.
     Unavailable(anyhow::Error),
 }
@@ -113,13 +114,22 @@ impl PromoteArgs {
         }
         let mut serial = fence_follower(client)?;
         let mut is_drained = false;
-        if let Some(from) = &stopped {
+        if let Some((from, has_stopped_source)) = &stopped {
             eprintln!("The source's writes have been stopped for good. Draining");
             let (pace, kind) = (Pace::DEFAULT, ModeKind::Promoting);
-            let mut follower = Follower { from, to, source, pace, accepts_source_loss: false, kind, serial };
+            let mut follower = Follower {
+                from,
+                to,
+                source,
+                pace,
+                accepts_source_loss: false,
+                has_stopped_source: *has_stopped_source,
+                kind,
+                serial,
+            };
             match follower.run() {
                 Ok(()) => (serial, is_drained) = (follower.serial, true),
-                Err(error) if error.is::<SourceSilent>() => {
+                Err(error) if error.is::<SourceSilent>() || error.is::<SourceLeft>() => {
                     self.go_without(error)?;
                     serial = fence_follower(client)?;
                 }
@@ -142,21 +152,21 @@ impl PromoteArgs {
             standby.client.change(ADMIN, &rawdoc! {"forgetUnknownOutcomes": 1, "backupTime": source.began})?;
         }
         ModeChange::new(ModeKind::Writable, serial).make(client)?;
-        if let Some(from) = stopped.filter(|_| is_drained) {
+        if let Some((from, _)) = stopped.filter(|_| is_drained) {
             release_changes(from, source.consumer());
         }
         Ok(checkpoint)
     }
 
     /// Nothing if it cannot be reached. It fails if the source is there, and would go on taking writes.
-    fn stop_source(&self, source: &Source, seen: &Checkpoint, can_drain: bool) -> Result<Option<Deployment>> {
+    fn stop_source(&self, source: &Source, seen: &Checkpoint, can_drain: bool) -> Result<Option<(Deployment, bool)>> {
         let (sender, news) = mpsc::channel();
-        let (uri, cluster, position) =
-            (self.from.clone().unwrap_or(source.uri.clone()), source.cluster.clone(), seen.position.clone());
+        let (uri, source, position) =
+            (self.from.clone().unwrap_or(source.uri.clone()), source.clone(), seen.position.clone());
         // It is not joined: it may wait minutes for a source that is gone.
         thread::spawn(move || {
             let answered = || _ = sender.send(Ok(Stopping::Answered));
-            _ = sender.send(stop(&uri, &cluster, Some(&position).filter(|_| can_drain), answered));
+            _ = sender.send(stop(&uri, &source, Some(&position).filter(|_| can_drain), answered));
         });
         let mut waits =
             [(ANSWER_PATIENCE, "it does not answer"), (STOP_PATIENCE, "some of its groups do not answer")].into_iter();
@@ -164,7 +174,7 @@ impl PromoteArgs {
             let Some((patience, silence)) = waits.next() else { bail!("the source has answered twice") };
             match news.recv_timeout(if self.planned { PLANNED_PATIENCE } else { patience }) {
                 Ok(Ok(Stopping::Answered)) => {}
-                Ok(Ok(Stopping::Stopped(from))) => return Ok(Some(from)),
+                Ok(Ok(Stopping::Stopped(from, by_this))) => return Ok(Some((from, by_this))),
                 Ok(Ok(Stopping::Unavailable(cause))) => break cause,
                 Ok(Err(error)) => {
                     return Err(error.context(format!("the source is up, but was not stopped ({WITHOUT_SOURCE})")));
@@ -200,7 +210,7 @@ impl PromoteArgs {
 }
 
 /// `position` is absent if the standby is being copied again.
-fn stop(uri: &str, cluster: &str, position: Option<&Position>, answered: impl Fn()) -> Result<Stopping> {
+fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl Fn()) -> Result<Stopping> {
     let from = match Target::at(uri).connect() {
         Err(error) if error.downcast_ref().is_some_and(|it: &NoServer| it.may_pass) || !is_listening(uri) => {
             return Ok(Stopping::Unavailable(error));
@@ -210,12 +220,14 @@ fn stop(uri: &str, cluster: &str, position: Option<&Position>, answered: impl Fn
     answered();
     from.limit_silence(DIAL_PATIENCE);
     let client = &mut Client::new(&from, 0)?;
-    if cluster_id(client)? != cluster {
+    if cluster_id(client)? != source.cluster {
         return Ok(Stopping::Unavailable(anyhow!("another cluster has its addresses")));
     }
     let status = Status::fetch(client)?;
     if status.kind()? == ModeKind::Stopped {
-        return spread_mode(client, &status).map(|()| Stopping::Stopped(from));
+        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, false));
+    } else if !source.is_served_by(&status)? {
+        return Ok(Stopping::Unavailable(SourceLeft.into()));
     }
     let behind = "the standby is too far behind to be drained; let `waybill standby follow` copy it again first";
     let Position { history, time, .. } = position.context(behind)?;
@@ -226,7 +238,7 @@ fn stop(uri: &str, cluster: &str, position: Option<&Position>, answered: impl Fn
     }
     match ModeChange::new(ModeKind::Stopped, status.serial).make(client) {
         Err(error) if may_pass(code_of(&error)) => Ok(Stopping::Unavailable(error)),
-        outcome => outcome.map(|()| Stopping::Stopped(from)),
+        outcome => outcome.map(|()| Stopping::Stopped(from, true)),
     }
 }
 

@@ -39,6 +39,8 @@ pub(super) struct Source {
     pub(super) own_principals: Vec<String>,
     /// It names the marker which keeps the standby from calling the source's transactions aborted.
     pub(super) began: Timestamp,
+    /// Of the source's mode, when the standby began to follow it.
+    pub(super) mode_serial: i64,
 }
 
 /// A place in the source's changes and outcomes, from which the reader can go on.
