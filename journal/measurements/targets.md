@@ -2,8 +2,9 @@
 
 *2027-01-10 · performance · current*
 
-"Before" is b746c952. Each change was measured beside the commit before it, and **no run has all of them together**. The linked pages give the methods: most rows are `quick` builds, and some are single runs on a crowded machine.
-A row marked † was not measured again, and is from [the last runs of release builds side by side](gate-links-and-riders-together.md).
+"Before" is b746c952. Rows marked ‡ are from [release builds of it and of c36c73c5, side by side](release-builds-beside-b746c952.md), with their profiles and all the changes together.
+In the other rows, each change was measured beside the commit before it. The linked pages give the methods: most of those are `quick` builds, and some are single runs on a crowded machine.
+A row marked † was not measured again, and is from [an earlier comparison of release builds](gate-links-and-riders-together.md).
 
 ## The main job
 
@@ -11,13 +12,16 @@ A row marked † was not measured again, and is from [the last runs of release b
 |---|--:|--:|--:|
 | Writes a second on 60 groups, through a stock driver | 70,000 | not run | [67,000 at best, falling behind](where-the-time-goes.md) |
 | A move's p99 there | 25 ms | not run | 696 ms at half the peak, with round trips of 2.4 ms and more |
-| [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms | 12; 17 | 18.7; 81 | 17 to 18; 27 to 90 |
+| [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms‡ | 12; 17 | 16.5 to 16.9; 23 to 25 | 16.2 to 17.2; 24 to 46 |
+| The same with a hub‡ | | 21 to 22; 45 to 86 | 22 to 26; 45 to 420 |
 | The busiest item's capacity there, moves a second | 450 | about 200 | 176 to 197 |
 | [Shared increments of money](../decisions/sharing-money.md), a second (integers make 3,300 to 3,600) | as integers | 2,400 to 4,200 | 260 to 340 |
-| [A hub's deciding thread](../decisions/the-hubs-thread.md) at the peak, with a change that was then taken back | half as busy | 68 to 73% | 83 to 87% |
+| [A hub's deciding thread](../decisions/the-hubs-thread.md) at the peak‡ | half as busy | 74 to 78% | 55 to 76% |
 | A hub at twice the peak: writes a second (one run) | 11,000 | 6,000 | 4,800 |
 | Packets for a write and its read, at 1 ms; at 3 ms† | 19; 14 | 17; 14.5 | |
-| Five groups flat out: writes per CPU-second, by [the routers' changes](../decisions/what-a-request-costs-a-router.md) alone | 2,200 | 1,270 to 1,310 | 1,230 to 1,300 |
+| Those of the slice's `groups` alone, at 1 ms‡ | | 16.9 to 17.0 | 16.1 to 16.2 |
+| Five groups flat out: writes per CPU-second‡ | 2,200 | 1,720 to 1,970 | 1,800 to 1,930 |
+| One group flat out: writes a second‡ | | 15,000 to 15,900 | 15,400 to 17,500 |
 | One group, over an unsharded MongoDB† | 4 times | 1.4 to 1.6 | |
 | [One slow machine](../decisions/slow-machines.md), in the simulator: a move's p99 over its usual, after 10 s | 1.5 | 1.0 to 1.2 | 5.5 to 10 |
 | The same with processes (one run each) | 1.5 | 1.2 to 1.53 | 8 to 32 |
