@@ -87,7 +87,7 @@ pub(super) struct Follower<'a> {
     pub(super) source: &'a Source,
     pub(super) pace: Pace,
     pub(super) accepts_source_loss: bool,
-    /// This very process stopped it, so nobody has begun to empty it.
+    /// It was stopped for this very standby's promotion, so all its changes are wanted.
     pub(super) has_stopped_source: bool,
     /// `Promoting` if it is to drain a source that has been stopped, and then return.
     pub(super) kind: ModeKind,

@@ -59,7 +59,7 @@ pub struct PromoteArgs {
 /// How far the thread that stops the source has come.
 enum Stopping {
     Answered,
-    /// With whether this process stopped it.
+    /// With whether that was for this standby.
     Stopped(Deployment, bool),
     /// It is as good as gone, for this reason.
     Unavailable(anyhow::Error),
@@ -225,7 +225,7 @@ fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl 
     }
     let status = Status::fetch(client)?;
     if status.kind()? == ModeKind::Stopped {
-        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, false));
+        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, status.was_stopped_for(&source.standby)));
     } else if !source.is_served_by(&status)? {
         return Ok(Stopping::Unavailable(SourceLeft.into()));
     }
@@ -236,7 +236,7 @@ fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl 
         Err(error) if code_of(&error) == Some(HISTORY_LOST) => return Err(error.context(behind)),
         listed => _ = listed?,
     }
-    match ModeChange::new(ModeKind::Stopped, status.serial).make(client) {
+    match ModeChange::stop_for(&source.standby, status.serial).make(client) {
         Err(error) if may_pass(code_of(&error)) => Ok(Stopping::Unavailable(error)),
         outcome => outcome.map(|()| Stopping::Stopped(from, true)),
     }

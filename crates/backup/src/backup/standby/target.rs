@@ -62,6 +62,11 @@ impl Status {
         ModeKind::named(&self.mode).context("a malformed reply")
     }
 
+    /// Of a source that has been stopped.
+    pub(super) fn was_stopped_for(&self, standby: &str) -> bool {
+        self.serial & MARK_BITS == mark_of(standby)
+    }
+
     pub(super) fn is_standby(&self) -> bool {
         matches!(self.kind(), Ok(ModeKind::Standby | ModeKind::Promoting))
     }
@@ -81,9 +86,21 @@ impl ModeChange {
         Self { kind, from, serial }
     }
 
+    /// For stopping a source. The serial ends with a mark of the standby, by which a promotion that is run again knows its own stop.
+    pub(super) fn stop_for(standby: &str, from: i64) -> Self {
+        let change = Self::new(ModeKind::Stopped, from);
+        Self { serial: (change.serial | MARK_BITS) + 1 + mark_of(standby), ..change }
+    }
+
     pub(super) fn make(&self, client: &mut Client) -> Result<()> {
         send_mode(client, self.kind, self.from, self.serial)
     }
+}
+
+const MARK_BITS: i64 = (1 << 24) - 1;
+
+fn mark_of(standby: &str) -> i64 {
+    i64::from(crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(standby.as_bytes())) & MARK_BITS
 }
 
 /// Returns once every group has the mode that the catalog has. Whoever set it may have died before that.
