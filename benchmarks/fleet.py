@@ -15,7 +15,7 @@
 
 The last --routers machines each hold a router and a load generator. The others are dealt to three zones. Each machine has
 `waybill cluster init` write the same settings for itself, and the first router's machine forms the cluster. It needs only Python's
-standard library. It is for measuring: nothing restarts a process, and anyone on the network is trusted. docs/deploying.md is for production.
+standard library. It is for measuring: nothing restarts a process, and anyone on the network is trusted. docs/operate/deploying.md is for production.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-# Example alerts for Prometheus. docs/operating.md says what each means and what to do.
+# Example alerts for Prometheus. docs/operate/runbooks.md says what each means and what to do.
 #
 # They expect one job called `waybill` that scrapes every node and router. The thresholds suit the main job (benchmarks/README.md).
 groups:

@@ -511,7 +511,7 @@ class Story:
                 elif moment.step == "live" and write.told not in (None, status):
                     is_true = False
                 else:
-                    # A loss puts only transactions in doubt, as docs/disasters.md says.
+                    # A loss puts only transactions in doubt, as docs/operate/disasters.md says.
                     stays_committed = status == write.told == "committed" and not write.is_transaction and may_be_lost(write)
                     is_true = stays_committed or (status == "committed") == (write.mark in marks)
                 kind = status if is_true else f"WRONG {status}"

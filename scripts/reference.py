@@ -52,7 +52,7 @@ def settings() -> str:
         "Settings and flags",
         "Give a setting as `--set KEY=VALUE`, in `WAYBILL_SET`, or under `[settings]` in the file that `--config` names.\n"
         "They merge key by key: a flag beats the variable, which beats the file.\n"
-        "It takes effect when the process starts. Those marked live can also be [changed while it runs](../repair.md#changing-settings-without-a-restart).",
+        "It takes effect when the process starts. Those marked live can also be [changed while it runs](../operate/repair.md#changing-settings-without-a-restart).",
         table(
             ["Setting", "Meaning", "Default", "Live"],
             [[f"`{name}`", means, default, "yes" if name in live else ""] for name, means, default in listed],
@@ -96,7 +96,7 @@ def metrics(cluster: Cluster) -> str:
     node, router = ({name: family for name, family in of.items() if name not in shared} for of in (node, router))
     return page(
         "Metrics",
-        "Every process serves these at `/metrics`. [Monitoring](../monitoring.md#metrics) says which to look at first.",
+        "Every process serves these at `/metrics`. [Monitoring](../operate/monitoring.md#metrics) says which to look at first.",
         *["## Every process", rows(shared), "## Routers", rows(router), "## Nodes", rows(node)],
         *["### Since the process started", rows(node, "Since the process started")],
         *["### Since this member became primary", rows(node, "Since this member became primary")],
@@ -110,7 +110,7 @@ def errors() -> str:
     headings = ["Code", "Name", "Meaning"]
     return page(
         "Errors",
-        "Decide what to do by an error's [labels](../transactions.md#errors-and-their-labels) first, and its code second.",
+        "Decide what to do by an error's [labels](../develop/transactions.md#errors-and-their-labels) first, and its code second.",
         "## Waybill's own",
         table(headings, [[str(number), f"`{name}`", means] for number, name, means in codes if number >= FIRST_OWN_CODE]),
         "## MongoDB's, and what they mean here",
@@ -134,7 +134,7 @@ def commands(cluster: Cluster) -> str:
         "Those from `holdSnapshot` to `getPermit` are what `waybill backup`, `restore` and `import` are made of.",
         table(["Command", "Database", "Form"], rows),
         "## As in MongoDB",
-        "[Compatibility](../compatibility.md) has the differences.",
+        "[Compatibility](compatibility.md) has the differences.",
         ", ".join(f"`{name}`" for name in sorted(served) if name not in comments) + ".",
     )
 

@@ -1,4 +1,4 @@
-"""Loopback addresses that play the machines of docs/deploying.md. Run as a program, this stands in for one's `systemctl`."""
+"""Loopback addresses that play the machines of docs/operate/deploying.md. Run as a program, this stands in for one's `systemctl`."""
 
 import contextlib
 import os

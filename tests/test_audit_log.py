@@ -1,4 +1,4 @@
-"""The audit log, as docs/security.md describes it."""
+"""The audit log, as docs/operate/security.md describes it."""
 
 import base64
 import contextlib

@@ -1,4 +1,4 @@
-"""Changing settings, certificates and primaries while the cluster runs, as docs/repair.md and docs/security.md describe it."""
+"""Changing settings, certificates and primaries while the cluster runs, as docs/operate/repair.md and docs/operate/security.md describe it."""
 
 import contextlib
 import json

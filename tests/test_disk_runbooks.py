@@ -228,7 +228,7 @@ def test_vouching_over_http_takes_every_header_of_the_runbook(own):
     waits_for(own, rebooted, "vouch for its disk")
     assert_unserved(own)
 
-    command = re.search(r"`curl -X POST (.*?)`", (ROOT / "docs/disasters.md").read_text())[1]
+    command = re.search(r"`curl -X POST (.*?)`", (ROOT / "docs/operate/disasters.md").read_text())[1]
     headers = dict(re.findall(r"-H '(.*?): (.*?)'", command.replace("NAME", own.name)))
     consent = "Waybill-Accept-Data-Loss"
     for wrong in ({"Waybill-Cluster": own.name}, {consent: "true"}, {**headers, consent: "false"}):

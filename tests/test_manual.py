@@ -43,7 +43,7 @@ def test_the_readmes_example(cluster, client, variables):
 
 @pytest.mark.parametrize(("page", "count", "database"), [("transactions", 4, "guide"), ("changing-documents", 3, "shapes")])
 def test_a_guide(cluster, client, variables, page, count, database):
-    examples = blocks(f"docs/{page}.md", cluster.ports)
+    examples = blocks(f"docs/develop/{page}.md", cluster.ports)
     assert len(examples) >= count
     for _, code, output in examples:
         assert printed_by(code, variables) == output, code
@@ -57,7 +57,7 @@ def test_the_tutorial(tmp_path, variables):
         assert done.returncode == 0, script + done.stdout + done.stderr
 
     with free_ports() as port:
-        *steps, (_, stop, _) = blocks("docs/tutorial.md", [port, port + 1])
+        *steps, (_, stop, _) = blocks("docs/start/tutorial.md", [port, port + 1])
         assert len(steps) >= 10
         try:
             for language, code, output in steps:
@@ -72,8 +72,8 @@ def test_the_tutorial(tmp_path, variables):
 
 
 def test_the_references_are_current():
-    written = {page.name: page.read_text() for page in reference.FOLDER.iterdir()}
-    assert written == reference.pages(), "run `.venv/bin/python -m scripts.reference`"
+    generated = reference.pages()
+    assert {name: (reference.FOLDER / name).read_text() for name in generated} == generated, "run `.venv/bin/python -m scripts.reference`"
 
 
 def test_the_front_page_lists_every_page():

@@ -1,4 +1,4 @@
-"""Statistics by query shape and the slow log, as docs/slow-queries.md describes them."""
+"""Statistics by query shape and the slow log, as docs/operate/slow-queries.md describes them."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""The runbooks of docs/backups.md and docs/disasters.md, with their commands taken from the page, and the restores of part of a backup."""
+"""The runbooks of docs/operate/backups.md and docs/operate/disasters.md, with their commands taken from the page, and the restores of part of a backup."""
 
 import contextlib
 import datetime
@@ -21,7 +21,7 @@ PASSWORD = "correct horse battery"
 
 
 def commands_under(heading, page="backups"):
-    section = (ROOT / f"docs/{page}.md").read_text().split(f"# {heading}\n")[1]
+    section = (ROOT / f"docs/operate/{page}.md").read_text().split(f"# {heading}\n")[1]
     lines = map(str.strip, re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1].splitlines())
     return [line for line in lines if line.startswith("waybill ")]
 
@@ -87,7 +87,7 @@ def laid_out(client, name, key, owners):
 
 def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own, tmp_path):
     cluster, client = own
-    assert "disasters.md#a-group-is-lost" in (ROOT / "docs/operating.md").read_text()
+    assert "disasters.md#a-group-is-lost" in (ROOT / "docs/operate/runbooks.md").read_text()
     crates = laid_out(client, "crates", "_id", ["g0", "g1", "g0", "g1", "g0", "g1"])
     crates.insert_many({"_id": id, "day": "monday"} for id in range(60))
     follow(commands_under("Backups"), cluster, tmp_path)

@@ -1,4 +1,4 @@
-"""`waybill cluster init`, by the commands of docs/deploying.md, on real processes. Each machine is a loopback address."""
+"""`waybill cluster init`, by the commands of docs/operate/deploying.md, on real processes. Each machine is a loopback address."""
 
 import contextlib
 import json
@@ -22,7 +22,7 @@ from pymongo import MongoClient
 
 pytestmark = pytest.mark.waybill_only
 
-MANUAL = (ROOT / "docs/deploying.md").read_text()
+MANUAL = (ROOT / "docs/operate/deploying.md").read_text()
 FORM, RESTART = re.findall(r"^```sh\n(.*?)^```", MANUAL, re.M | re.S)
 *_, INSTALL = re.findall(r"^for .*^done\n", FORM, re.M | re.S)
 NOT_NEW = "It was not founded again"

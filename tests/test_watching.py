@@ -14,7 +14,7 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 pytestmark = pytest.mark.waybill_only
 
 RULES = yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())["groups"][0]["rules"]
-RUNBOOK = (ROOT / "docs/monitoring.md").read_text() + (ROOT / "docs/operating.md").read_text()
+RUNBOOK = (ROOT / "docs/operate/monitoring.md").read_text() + (ROOT / "docs/operate/runbooks.md").read_text()
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-# A catalog, two groups and three routers. docs/installing.md says how to form the cluster.
+# A catalog, two groups and three routers. docs/start/installing.md says how to form the cluster.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: waybill

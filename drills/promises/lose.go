@@ -1,6 +1,6 @@
 package main
 
-// Opt-in faults that lose a data group for good, and repair the cluster as docs/disasters.md says.
+// Opt-in faults that lose a data group for good, and repair the cluster as docs/operate/disasters.md says.
 
 import (
 	"context"

@@ -3,7 +3,7 @@
 *2027-01-10 · backups · current*
 
 If a region was lost, the only way back was to restore the archive. `migrate` could not stand in: it needs its source to cut over, and it was seen to hold half a transaction.
-[A standby](../../docs/standby.md) must show one time across all its groups, and be opened at that time within 10 s, without its source or its follower.
+[A standby](../../docs/operate/standby.md) must show one time across all its groups, and be opened at that time within 10 s, without its source or its follower.
 
 ## What was chosen
 

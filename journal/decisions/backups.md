@@ -2,7 +2,7 @@
 
 *2027-01-04 · backups · current*
 
-[The manual](../../docs/backups.md) says how to use them. This is why they work as they do.
+[The manual](../../docs/operate/backups.md) says how to use them. This is why they work as they do.
 
 ## Documents, not files
 

@@ -2,7 +2,7 @@
 
 *2027-01-04 · operations · current*
 
-We read through everything that a process keeps, and asked what removes it. [operating.md](../../docs/operating.md)
+We read through everything that a process keeps, and asked what removes it. [operating.md](../../docs/operate/runbooks.md)
 has the answers. Versions, votes, outcomes and the replication log were bounded already, and receipts [had just been](late-copies.md).
 These were not. All were found by reading.
 

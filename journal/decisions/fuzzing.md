@@ -147,7 +147,7 @@ The finding came after 55 minutes: a forged request [held a primary](../bugs/ret
 
 - A lie from a process that holds a member's key is still believed if it is well formed. It can give wrong answers, and it
   can tell a member that it has been replaced, which then exits. The targets excuse that exit, and a node that refuses an
-  edited log with an error. See [the threat model](../../docs/security.md#the-threat-model).
+  edited log with an error. See [the threat model](../../docs/operate/security.md#the-threat-model).
 - A malformed row that is on all three members crashes none of them. But each that reads it declares its store damaged, so
   the group can stop serving. No request was found that could write one.
 - Sockets, TLS, HTTP and RocksDB are outside the cores, and are not fuzzed. Nor is `commands` run with a login required.

@@ -14,7 +14,7 @@ Each had been read or seen once by an independent check. The times are from one 
 | A list of 300,000 ObjectIds deposes primaries | Not reproduced in one try: a `find` and an `updateOne` left the term as it was |
 | A long `$in` is planned again for each page | That `find` took 5.2 s against 0.4 s. The answer is right, so it is left for work on speed |
 | `$unwind` is quadratic beside a large field | 1.1 s for 20,000 items beside 1 MB, against none. Left for work on speed |
-| 300 `arrayFilters` on 3,000 items get 146 | True; 100 pass. It is [the stated limit](../../docs/limits.md) on work for one document, and changes nothing |
+| 300 `arrayFilters` on 3,000 items get 146 | True; 100 pass. It is [the stated limit](../../docs/reference/limits.md) on work for one document, and changes nothing |
 | A replacement that changes nothing has `nModified: 1`, and no event | True. The count is MongoDB's. MongoDB also makes an event, but a consumer's copy is right without it |
 | `explain` of `$changeStream` gets 40602 | True. MongoDB answers, so it now gets 238, as a feature that is missing |
 | A deletion's entries may follow the dearer geometry | Not tried. It concerns only cost |

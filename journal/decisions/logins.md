@@ -2,7 +2,7 @@
 
 *2027-01-04 · security · current*
 
-[Security](../../docs/security.md) says what holds. This page says why it is built that way. The options that lost here were
+[Security](../../docs/operate/security.md) says what holds. This page says why it is built that way. The options that lost here were
 reasoned about and not built; [what it all costs](tls.md) was measured.
 
 **Privileges are a table apart from the commands' own, and a missing row denies.** The check runs on the command as it

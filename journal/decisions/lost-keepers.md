@@ -4,7 +4,7 @@
 
 **Problem.** An entry of a [global index](global-indexes.md) had two keepers. If both lacked a primary, writes of its value
 waited, even in a healthy group. Before there were global indexes such a write needed only its own group, so
-[promise 5](../../docs/guarantees.md) had grown weaker. With two of eight groups stopped, inserts in the other six timed out.
+[promise 5](../../docs/reference/guarantees.md) had grown weaker. With two of eight groups stopped, inserts in the other six timed out.
 
 **We gave each value a third keeper.** No two groups can now hold up a write in a third. Three neighbours still can, and
 no design that spares groups can do away with that case. The options below were reasoned about, and only the last was built.

@@ -2,7 +2,7 @@
 
 *2027-01-08 · operations · current*
 
-There was no package and no licence file, and two releases that could not read each other's data both called themselves 0.1.0. [Installing](../../docs/installing.md) has the result.
+There was no package and no licence file, and two releases that could not read each other's data both called themselves 0.1.0. [Installing](../../docs/start/installing.md) has the result.
 
 **Packing.** `scripts/dist` lays out one tree, and makes both packages from it with `tar` and dpkg's own tools, in about 9 s on a loaded machine. Each is 21 MB from a quick build.
 debhelper was passed over without a trial: its main gift is scripts that start and restart units, and a package that restarts three members at once stops their group.

@@ -74,7 +74,7 @@ At 3 ms only `groups` ran, once, with 15.4 packets for routers and 2.3 for membe
 
 Every run is a run of the old protocol in which some messages were slow or lost, and the model `riders` drops any of them. The three that are counted on are in three groups, so with fewer than four data groups all are asked.
 What changes is a likelihood. If a router dies, and those three groups and the write's own then lose all their disks, a retry of one of its last 20 ms of writes can run again. That took a slow network before.
-The first effect is gone in either case, and [the guarantees](../../docs/guarantees.md#limits-that-have-no-fix) have always excepted it. Sending riders before the write is acknowledged would close that, for about 0.9 packets (reasoned).
+The first effect is gone in either case, and [the guarantees](../../docs/reference/guarantees.md#limits-that-have-no-fix) have always excepted it. Sending riders before the write is acknowledged would close that, for about 0.9 packets (reasoned).
 
 ## Not built
 

@@ -26,7 +26,7 @@ The second had others' changes too, and the two parts of this one were not measu
 
 Before the burst a statement took 69 µs in the first run and 58 in the second, so part of that gain is the machine's. The shares suggest about a sixth.
 
-**The gate is still missed,** and [the limits](../../docs/limits.md#overload) say so. The rest of the profile is flat: loading documents that were evicted while their requests waited (8%), the first reads of each new session,
+**The gate is still missed,** and [the limits](../../docs/reference/limits.md#overload) say so. The rest of the profile is flat: loading documents that were evicted while their requests waited (8%), the first reads of each new session,
 parking and reviewing requests (8%), and planning edits again (3%). Putting documents back would gain about a tenth, for one more rule that answers rest on, so it was not built.
 The likely cure is to keep the queue in the routers, before a command has claimed a number or been drafted, since 1,024 clients keep up. That needs a window for each group, so that a dead one cannot use it all.
 

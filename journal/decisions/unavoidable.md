@@ -3,7 +3,7 @@
 *2027-01-05 · transactions · current*
 
 For each, either an argument that no fix keeps the other promises, or what was changed. They are under the promises that they bound, in
-[the guarantees](../../docs/guarantees.md). An independent check's verdicts are [at the end](#independent-check).
+[the guarantees](../../docs/reference/guarantees.md). An independent check's verdicts are [at the end](#independent-check).
 
 ## Two of a group's three disks are lost while the third lags
 
@@ -47,7 +47,7 @@ A transaction must commit while group C elects, so C does not hear of it. A writ
 A router may say that an ID can never commit once claim replicas have refused it. If all that knew of it are lost, and the router that said it never reports, nothing that is left differs from a story in which the ID is new, and a new one must run. A statement that was merely late
 can be told by its old cluster time. One that a client sends afresh has a new time. To record each abort in every group would make it wait for any that is electing.
 
-These six are [stated as limits](../../docs/guarantees.md#limits-that-have-no-fix), and each keeps a test that shows it.
+These six are [stated as limits](../../docs/reference/guarantees.md#limits-that-have-no-fix), and each keeps a test that shows it.
 
 ## After a reboot, a member needs both of its peers
 

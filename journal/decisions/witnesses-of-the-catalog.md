@@ -18,7 +18,7 @@ A new router reads the key and the list of groups, dials those, and uses nothing
 
 **A second fault**, found by reading. A router ignores a primary whose term is below the highest that it has seen, and a fork's may be the higher. So it forgets the catalog's term when it learns that it has followed a fork.
 
-**Costs.** A router's start takes one more read of the catalog, and a round trip to the data nodes; or a quarter of a second more, if some group has no majority. An operator who has only old disks of the catalog must now [vouch for one](../../docs/disasters.md#vouching-for-a-disk), as for any other group. `cluster status` names the refusal.
+**Costs.** A router's start takes one more read of the catalog, and a round trip to the data nodes; or a quarter of a second more, if some group has no majority. An operator who has only old disks of the catalog must now [vouch for one](../../docs/operate/disasters.md#vouching-for-a-disk), as for any other group. `cluster status` names the refusal.
 
 **Tests.** The script goes from 50 of 50 missed to 0. `memberships.rs`, among the router's tests, has the fork, a vouching for it, a first node that had missed the change, no node at all, and a silent group.
 The model `returning` was not changed: it assumes that routers know the latest membership, and this supplies that.

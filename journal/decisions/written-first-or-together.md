@@ -6,7 +6,7 @@
 two replication rounds. CockroachDB, Spanner and TiDB write both in one transaction, and our commit takes one round. We built both.
 
 **We kept entries written first.** The rival nearly halves the latency of a lone insert. But it lets a stopped group hold up
-writes, and reads, of documents in healthy groups, which breaks [promise 5](../../docs/guarantees.md). It is `f543e3f`, with the setting
+writes, and reads, of documents in healthy groups, which breaks [promise 5](../../docs/reference/guarantees.md). It is `f543e3f`, with the setting
 `global_entries_together`, and `70ed5c4` removes it.
 
 ## The rival

@@ -36,7 +36,7 @@ an item's moves, so that machine was also the busiest. [The journal](../decision
 
 ![Throughput and move p99, sharded by _id with even items](scale/stock-driver-wide-even.png)
 
-**Queries without the shard key no longer limit it.** [Global indexes](../../docs/indexes.md#global-indexes) serve the lists and the customers' pages. A depot's newest
+**Queries without the shard key no longer limit it.** [Global indexes](../../docs/develop/indexes.md#global-indexes) serve the lists and the customers' pages. A depot's newest
 scans change too fast for one, so that page still goes to every group, but [nearly always in one round](wide-at-the-peak.md#holding-it).
 
 | With `--wide --even-items` | Aim | Result | |
@@ -49,7 +49,7 @@ scans change too fast for one, so that page still goes to every group, but [near
 
 **What a global index costs.** An insert took 5.6 ms in place of 2.8, and 920 µs of CPU in place of 520. A move took 9.7 ms in place of
 9.4, and a transaction that inserts an indexed document 7.0 in place of 5.6. Those are of [16 groups at a light load](../decisions/written-first-or-together.md).
-At peak, an insert's median was 12 ms where a small update's was 6. [Choosing a shard key](../../docs/indexes.md) weighs this.
+At peak, an insert's median was 12 ms where a small update's was 6. [Choosing a shard key](../../docs/develop/indexes.md) weighs this.
 
 ## Growing and draining at peak
 
@@ -67,7 +67,7 @@ third at most, and no operation failed meanwhile.**
 - The first run had 3.3 GB in each group, over six times its cache, and ended with 12 to 16 GB on disks of 24. Its p99 was high
   before anything moved, which we put down to reads from disk. Its worst second had a p99 of 3.3 s.
 - **At its pace, growing groups of 50 GB would take two hours, and draining one nearly three.** That is an extrapolation, and half again to twice
-  [what quieter machines gave](../../docs/reshaping.md#how-long-it-takes). `move_mib_per_s` was the default.
+  [what quieter machines gave](../../docs/operate/reshaping.md#how-long-it-takes). `move_mib_per_s` was the default.
 - The estimate of the time left fell steadily after its first ten seconds. With that much data it was low by about a quarter, and with little by half.
 - The last row leaves out one generator. Before the drain began it failed 259 operations and fell 36 s behind. Its machine had run out of
   ports, a minute after the previous run, and we take that to be the cause.
@@ -125,7 +125,7 @@ before, so that row shows only that its three members resynced in 10 s without h
 - **A silent primary costs 0.6 to 0.7 s, not 0.5.** Its successor is elected after 0.4 s, and then spends 0.1 s or more on its first requests.
 - **Spreading the primaries again costs a little later.** Some 6 s after a zone returns, a few seconds have a p99 of 120 to 220 ms with even items.
 - **Operations fail only when every group stops.** Losing every node failed 242,000 of them in the first run. Most were refused by routers
-  that [took themselves to be cut off](../../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving). Others found a router out of
+  that [took themselves to be cut off](../../docs/reference/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving). Others found a router out of
   file descriptors: the generators had 280,000 clients between them, and a router could have 20,000 files. The pause of two zones failed 17, in the second run.
 - **At the busiest item's true rate, a backlog of every group drains too slowly.** Three primaries' threads were then 80 to 92% busy.
   The second run ended with 1.3 million operations never started.
@@ -146,7 +146,7 @@ The rest of this page is of older builds, and of the usual schema.
 
 ## The machines
 
-84 virtual machines of four cores and 16 GiB, set up as in [deploying.md](../../docs/deploying.md). Sixty held three nodes each, in
+84 virtual machines of four cores and 16 GiB, set up as in [deploying.md](../../docs/operate/deploying.md). Sixty held three nodes each, in
 three zones of twenty. Each of the other 24 held a router and a load generator, with 10,000 connections in all. We swapped
 21 machines whose hosts were taking much of their CPU. Nodes had `cache_mib=64`, and each began with 4.5 times that of
 documents and ended with about twelve. It all fitted the kernel's page cache. Links had no TLS.

@@ -108,7 +108,7 @@ any message is dropped. An independent check read it, and found it stricter: the
 ## `tests/differential/known.py`
 
 It no longer excuses the order of fields. It excused any answer to an upsert that MongoDB refused as a duplicate; now only one that has made twins, by a filter
-that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../../docs/query-language.md#what-differs): text that is
+that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../../docs/reference/query-language.md#what-differs): text that is
 refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Two more are for [what follows 8.0](../bugs/operations/bug-announces-8-and-follows-6.md).
 
 An independent check found the first three narrow: one is between two errors, and the others demand the same text but for a sign. **The last two could hide a wrong

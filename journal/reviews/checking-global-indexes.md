@@ -4,7 +4,7 @@
 
 **Problem.** [Global indexes](../decisions/global-indexes.md) had one file of tests, written with the code, and none of them had a fault in the
 middle of a write. An index that loses an entry gives no error, only a shorter answer. So someone who had not written them read the code
-against [the promises](../../docs/guarantees.md), and extended the simulator and the black-box check.
+against [the promises](../../docs/reference/guarantees.md), and extended the simulator and the black-box check.
 
 ## What was found
 

@@ -50,7 +50,7 @@ The new builds lost a group 89 times, and gave no wrong answer. No limit on time
 
 ## Seen, and no violation
 
-- In `lose-group-ahead`, snapshots 10 and 55 minutes ahead were served and stayed whole (80012). Those 65 minutes or more ahead waited for the catalog, which they could not reach (80009), as [the guarantees](../../docs/guarantees.md) say.
+- In `lose-group-ahead`, snapshots 10 and 55 minutes ahead were served and stayed whole (80012). Those 65 minutes or more ahead waited for the catalog, which they could not reach (80009), as [the guarantees](../../docs/reference/guarantees.md) say.
   So the rule that ends such a snapshot at a new epoch was not shown to be needed here.
 - Once, in 80008, `addShard` with `acceptDataLoss` said that the new nodes "were not formed as one group", though all three were ready. Its repeat succeeded. The router may still have had a lost member's identity; that was not traced.
 - A `moveChunk` that meets a loss can fail with "the cluster has no group", of a group that it has.

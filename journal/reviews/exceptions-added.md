@@ -54,7 +54,7 @@ The rows for fixes since c43cd52 were added afterwards, from those fixes' pages,
 
 ## Differences from MongoDB
 
-P39 allows the differences that are listed, and [the list](../../docs/query-language.md#what-differs) has grown. None of the new lines is a fix's cost, but for [the three that follow 8.0](../bugs/operations/bug-announces-8-and-follows-6.md).
+P39 allows the differences that are listed, and [the list](../../docs/reference/query-language.md#what-differs) has grown. None of the new lines is a fix's cost, but for [the three that follow 8.0](../bugs/operations/bug-announces-8-and-follows-6.md).
 The others were found by [comparing](../decisions/same-answers.md#seeds-that-replay), and left on purpose. They succeed with another answer than 6.0.5's, and only the last has a script.
 
 | Difference | Why it was left |

@@ -5,7 +5,7 @@
 Someone who wrote none of the code read the shard, router, replica and log, and the main paths of the store and the
 wire protocol, against a list of known hazards for commits, elections, rollback, restarts and drivers' retries. Shared
 increments were checked separately. Reading found no way to a wrong answer beyond the edges now in
-[docs/guarantees.md](../../docs/guarantees.md). It did find ways to stop a group.
+[docs/guarantees.md](../../docs/reference/guarantees.md). It did find ways to stop a group.
 
 ## One request could take a group down
 

@@ -40,7 +40,7 @@ nothing. So its next statement there fails with `TransientTransactionError`, as 
 By reading, a handover of the range evicts it as it does any holder.
 
 No answer is wrong, and `withTransaction` runs it again. MongoDB aborts every open transaction when its primary changes, and no promise spares a reader.
-[Moves](../../docs/reshaping.md) were already said to abort any transaction. The guarantees spoke only of writers in an election, and now name such readers too.
+[Moves](../../docs/operate/reshaping.md) were already said to abort any transaction. The guarantees spoke only of writers in an election, and now name such readers too.
 
 An independent check found that line weaker than nothing in [the list of promises](../../drills/promises/PROMISES.md) or the brief. A fault may cost time (P53), the label is true (P31), and a writer is run again likewise. The nearest
 sentence, that a read which queues "does not fail for that", is about the wait, which still fails nothing. Sparing such a reader would mean starting it afresh in the successor, where a deferred write may rest on the lost lock.
@@ -72,4 +72,4 @@ backup that has not yet said the same. Here none took it. One that does makes an
 | `ten-seconds` did not run under three faults | [It does](waits-that-remain.md#the-ten-seconds-in-the-chaos-drill), unless every link of the group loses 30% |
 | Chaos never reaches the turnstile, views or logins | It reads a view, but does not judge the answer. The [`promises` drill](../../drills/promises/README.md) has the rest: `availability` probes with reruns, `bulky` sums through a view, and `--logins` |
 | Nor the expiry of receipts, validators or vouching | **Still true of both drills.** Validators meet faults in the simulator (`workload/yards.rs`). The others have only staged stories: `router/receipts.rs`, the replica's `group/given_up.rs`, and `tests/test_bad_disks.py` |
-| Two documents were stale, on `updateMany` and on slow disks | Both are corrected: [compatibility](../../docs/compatibility.md) and [deploying](../../docs/deploying.md) |
+| Two documents were stale, on `updateMany` and on slow disks | Both are corrected: [compatibility](../../docs/reference/compatibility.md) and [deploying](../../docs/operate/deploying.md) |

@@ -4,7 +4,7 @@
 
 The rule: a request waits for a group only if it needs data that the group owns, or a document that a transaction prepared with that group
 has written. A transaction may also need a majority of its ID's seats. This page sorts every exception under
-[promise 5](../../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) by that rule. An [independent check](#independent-check) is at the end.
+[promise 5](../../docs/reference/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) by that rule. An [independent check](#independent-check) is at the end.
 
 *Needed* means that the rule allows the wait. Nearly any such wait could be ended by keeping the fact in a majority of three groups, at the price of
 a second replication round. The brief does not ask that of documents, so it is not asked here of any other fact that has one owner.

@@ -10,7 +10,7 @@ from _cluster import BINARY
 
 
 def restart_ahead(cluster, process, lead=None):
-    """By 50 ms, which docs/deploying.md allows, unless `lead` has other settings for libfaketime."""
+    """By 50 ms, which docs/operate/deploying.md allows, unless `lead` has other settings for libfaketime."""
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")
     skew = {"LD_PRELOAD": library, "FAKETIME_DONT_FAKE_MONOTONIC": "1", **(lead or {"FAKETIME": "+0.05s"})}
     os.kill(process["pid"], signal.SIGKILL)

@@ -5,7 +5,7 @@ and a unique one. The other client inserts an invoice, and the transaction abort
 the unique one refuses other clients' writes, and the TTL one deletes the acknowledged invoice.
 The `creates` workload of drills/promises meets this by itself, as "births/indexes".
 
-Promises broken: P23 (docs/guarantees.md), that what `create` and `createIndexes` define never outlives an abort; and so P2 and P1.
+Promises broken: P23 (docs/reference/guarantees.md), that what `create` and `createIndexes` define never outlives an abort; and so P2 and P1.
 
 Cause: `index_in_transaction` (crates/router/src/ddl/in_transaction.rs) raises the version of a collection that is still provisional. But `probe`
 (crates/shard/src/serve/define.rs) answers `Used` to anyone who names an older version (`is_redefined`). So for the router that has cached

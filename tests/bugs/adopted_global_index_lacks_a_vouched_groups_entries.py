@@ -4,7 +4,7 @@ While one member each of g0 and the catalog is down, a global index is built. Bo
 vouches for the survivors, in either order. The catalog takes the index from the other groups. g0 has none of its entries, and they are
 not built again. Equality queries silently miss documents that a scan finds. Format 30 failed these queries with an error.
 
-Promise: a global index changes no answer (docs/indexes.md), and one with entries in a vouched group is built again (docs/operating.md).
+Promise: a global index changes no answer (docs/develop/indexes.md), and one with entries in a vouched group is built again (docs/operate/runbooks.md).
 
 Cause: `reconcile_group` (router/src/ddl/vouching/group.rs) does not wait for the catalog's own reconciliation. Its `write_off` sees an
 entry without the index, and g0 is noted as reconciled. `adopt` then brings the index back, and retires nothing.

@@ -4,7 +4,7 @@ A group's machines reboot while one member stays away, and the operator vouches 
 `recording: false` beside `alwaysOn: true`, for as long as nobody watches. A consumer that starts at a time well after the vouching gets error 286, although
 nothing from that time was ever at risk. Only the history from before the vouching is allowed to be gone.
 
-Promise broken: P101, and docs/change-streams.md: "With `alwaysOn`, recording begins at once and never stops."
+Promise broken: P101, and docs/develop/change-streams.md: "With `alwaysOn`, recording begins at once and never stops."
 
 Cause: `History::load` in crates/shard/src/data/changes/history.rs clears `complete_from` after a vouching. Only `RecordChanges` sets it again, to the time
 at which it arrives, and routers send that only when a stream opens or the settings change. A lost group is sent one as it joins; a vouched one is not."""

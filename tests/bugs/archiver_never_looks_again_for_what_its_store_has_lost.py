@@ -3,7 +3,7 @@
 The archive is so small that one turn of 64 looks would cover it. One chunk is deleted, as a bucket's lifecycle rule or a file system's repair would do. Forty segments
 later there is no `GAP`, no warning and no new base, `--list-times` offers every second, and `restore --check --to-time latest` refuses.
 
-Promises broken: P112; and docs/continuous-backup.md: "It notices what the store loses. After each segment it looks for up to 64 of the objects that the latest time needs, in turn".
+Promises broken: P112; and docs/operate/continuous-backup.md: "It notices what the store loses. After each segment it looks for up to 64 of the objects that the latest time needs, in turn".
 
 Cause: `Patrol::take_turn` in crates/backup/src/backup/archive/patrol.rs begins a new round only if `has_passed(last)` at the start of a turn. Each turn follows a new segment, so `last`
 has always grown, and that is never so. Once it has caught up, it looks only at the newest segment."""

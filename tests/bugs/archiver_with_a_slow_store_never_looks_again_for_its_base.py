@@ -3,7 +3,7 @@
 A small store on loopback answers each read after 100 ms. An application writes a little. Once the archiver has looked for the base's documents, the store loses them.
 The archiver goes on adding segments and telling the routers that all is well. It prints no `GAP`, and nothing can be restored until the next base, a day later.
 
-Promise: "It notices what the store loses ... If one has gone, it prints `GAP` and takes a new base" (docs/continuous-backup.md); P112.
+Promise: "It notices what the store loses ... If one has gone, it prints `GAP` and takes a new base" (docs/operate/continuous-backup.md); P112.
 
 Cause: a turn of `Patrol::take_turn` (crates/backup/src/backup/archive/patrol.rs) ends after 250 ms, which is three looks here. Each segment adds about five objects
 to look for: itself, its events, its catalog and two lists of outcomes. A round begins again only when it has passed the newest segment, so it falls ever further

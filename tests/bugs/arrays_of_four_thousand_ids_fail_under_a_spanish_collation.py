@@ -3,7 +3,7 @@
 One manifest has 4,000 parcels, each with a UUID as text. `$sortArray`, `$maxN`, and a `$filter` or `$indexOfArray` that looks items up in a second array are all refused
 for their work. A join of two arrays fails at 2,000, and `$push` with `$sort` at 16,000. It is so in any locale but the ten in `UNTAILORED`.
 
-Promise broken: P130, "ordinary [queries] work on the largest documents", and docs/query-language.md, by which such loops "work on arrays of tens of thousands of documents".
+Promise broken: P130, "ordinary [queries] work on the largest documents", and docs/reference/query-language.md, by which such loops "work on arrays of tens of thousands of documents".
 CHANGELOG.md names no such break. It is `list_of_four_thousand_ids_fails_in_a_spanish_collection` again, in the places that 83052937 did not reach.
 
 Cause: `charge_comparison` in crates/document/src/collation/price.rs prices each comparison as if both texts were read whole, at ten times 0.3.0's price, and `PASSES` spares

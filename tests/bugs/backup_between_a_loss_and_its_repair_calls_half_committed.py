@@ -3,7 +3,7 @@
 A transaction writes to g0 and g1. g1 is lost, and a backup is taken before its ranges are put back. The repair makes the transaction whole again.
 That backup is then restored. Half of the transaction is gone for good, and its status is `committed`.
 
-Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/backups.md).
+Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/operate/backups.md).
 
 Cause: `list_outcomes` (crates/router/src/admin/outcomes.rs) called certain whatever any group's ledger had committed.
 

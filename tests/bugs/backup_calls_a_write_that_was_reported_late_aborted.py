@@ -4,7 +4,7 @@ A retryable write is acknowledged while its claim replicas are down. Its router 
 comes back and reports the write. Its status is `OutcomeUnknown`, as it should be. A backup is taken and restored elsewhere, and there the status is
 `aborted`. The control does not pause the router.
 
-Promise broken (docs/backups.md): P108, that for a write which may have committed in a group that had been lost, the status is `OutcomeUnknown`.
+Promise broken (docs/operate/backups.md): P108, that for a write which may have committed in a group that had been lost, the status is `OutcomeUnknown`.
 
 Cause: a late report stays a page of `unseated` numbers. `list_loss_watermarks` (crates/router/src/commit/loss_watermarks.rs) lists only those of
 `only_old`, and `may_lack_old_numbers` is false once every router has reported."""

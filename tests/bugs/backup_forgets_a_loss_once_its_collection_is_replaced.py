@@ -4,7 +4,7 @@ After Monday's backup, a transaction writes a shipment in g0 and its invoice in 
 and renames that over the emptied collection. Tuesday's backup is taken, and later restored. It has the shipment without the invoice, and says `committed`.
 This is backup_between_a_loss_and_its_repair_calls_half_committed.py again: no client ever deleted that invoice, and `--lost-group` has never run.
 
-Promises: P108, and docs/backups.md: `OutcomeUnknown` "for any transaction from before a loss, if the backup was taken before the repair".
+Promises: P108, and docs/operate/backups.md: `OutcomeUnknown` "for any transaction from before a loss, if the backup was taken before the repair".
 
 Cause: since 014d3898, `has_unrepaired_loss` (crates/router/src/ddl/lost_ranges.rs) ignores a collection that no longer exists, since "a restore that replaces one marks
 whatever it leaves in part". Only `restore --drop` does. A rename, `$out`, `import --drop`, or a drop followed by `restore --collection` marks nothing.

@@ -4,7 +4,7 @@ While one member of the catalog is down, a range moves from g0 to g1. The catalo
 that member, as the runbook says. No data group has lost anything. Yet every backup from then on lacks the range's documents, with no warning.
 Queries fail, until some indexes are built; after that they succeed, but no lookup by key finds those documents.
 
-Promise: a backup holds every earlier acknowledged write (docs/backups.md). These writes are not among those that the vouching gave up.
+Promise: a backup holds every earlier acknowledged write (docs/operate/backups.md). These writes are not among those that the vouching gave up.
 
 Cause: the catalog says that g0 has the range, and each group's later definition says g1. `readSnapshot` reads each group's part
 without the check of versions that fails ordinary reads (`route_after` in router/src/routing/routes.rs), so neither group's part has it.

@@ -2,7 +2,7 @@
 
 It gets 150 of 200 documents, and no error. The script sends the backup's own commands, so that the drop comes between them.
 
-Promise: the group "fails all requests for that collection with `RangeLost`, as do backups" (docs/operating.md).
+Promise: the group "fails all requests for that collection with `RangeLost`, as do backups" (docs/operate/runbooks.md).
 
 Cause: `check_had_its_ranges` (crates/router/src/ddl/vouching/lost_arrivals.rs) installs the definition of the snapshot's time, and waits for a refusal.
 A group that has dropped the collection answers before it looks for lost ranges.

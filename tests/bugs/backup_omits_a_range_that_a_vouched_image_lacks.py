@@ -2,7 +2,7 @@
 
 It has 150 of 200 documents, and exits 0. So it becomes the latest backup, which is the one that an operator takes to fill the range.
 
-Promise: the group "fails all requests for that collection with `RangeLost`, as do backups" (docs/operating.md).
+Promise: the group "fails all requests for that collection with `RangeLost`, as do backups" (docs/operate/runbooks.md).
 
 Cause: `read_snapshot` (crates/router/src/admin/snapshot.rs) reads documents as they are stored, and a group refuses only definitions.
 

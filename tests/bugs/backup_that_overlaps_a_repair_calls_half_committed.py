@@ -4,7 +4,7 @@ A transaction writes to g0 and g1, and g1 is lost. A backup picks its time, and 
 The backup goes on, and exits 0 with the documents from before the repair. Once it is restored, half of the transaction is gone for good, and its status is `committed`.
 This is backup_between_a_loss_and_its_repair_calls_half_committed.py again.
 
-Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/backups.md).
+Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/operate/backups.md).
 
 Cause: `list_outcomes` (crates/router/src/admin/outcomes.rs) reads `Place::Inherited` and `has_unrepaired_loss` at the present, and not at the backup's time.
 So it takes as certain what `confirm_repaired` has stored since.

@@ -4,7 +4,7 @@ The cluster has gone back to Monday's backup, so a transaction of Tuesday is era
 a pause or a slow link. The operator restores Tuesday's backup meanwhile. The backup goes on, and exits 0 with Monday's documents. A cluster that is restored from it
 lacks the transaction's write, and says `committed`. This is backup_that_overlaps_a_repair_calls_half_committed.py with a whole restore in place of the repair.
 
-Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/backups.md).
+Promise: P108; a restored cluster calls `committed` those "whose writes it has" (docs/operate/backups.md).
 
 Cause: `list_outcomes` (crates/router/src/admin/outcomes.rs) still reads `Place::Inherited` at the present; 8c488c0b moved only `has_unrepaired_loss` to the backup's time.
 So it takes the certain outcomes that the restore has stored since, and misses the mark of erasure that the restore has taken back. The check for an unfinished restore is as of the backup's time.

@@ -1,6 +1,6 @@
 """With no fault, a batch fails half done with error 462, if it waits for locks in three groups while its driver's pool is full.
 
-Promise broken: docs/transactions.md, "Error 462, once, which its driver retries unseen".
+Promise broken: docs/develop/transactions.md, "Error 462, once, which its driver retries unseen".
 
 Cause: each group said whether the write had waited there before, so each could have it sent back once, and a driver has only two retries
 (crates/router/src/runtime/links/lock_waits.rs)."""

@@ -4,7 +4,7 @@ A transaction holds one document. Eighty clients each send an ordinary bulk writ
 But now an insert of 2 KB into another database gets no answer, and nor does the holder's next statement, so the lock cannot be released. After 30 s they fail with
 error 462. No fault is needed. Before parked requests were bounded by their bytes, both were answered at once.
 
-Promises broken: "Requests for those documents wait, and no others do" (docs/guarantees.md), and docs/limits.md, by which those that wait for a lock get only half of the 256 MiB.
+Promises broken: "Requests for those documents wait, and no others do" (docs/reference/guarantees.md), and docs/reference/limits.md, by which those that wait for a lock get only half of the 256 MiB.
 
 Cause: `finish` in crates/shard/src/schedule/task.rs holds a request to that half only if none of its statements has run. So batches fill all of `PARKED_BYTES_MAX`,
 and `reason_to_shed` (admission/mod.rs) then refuses every request of over 1 KiB, whether or not it would wait, and whether or not its transaction holds the lock.

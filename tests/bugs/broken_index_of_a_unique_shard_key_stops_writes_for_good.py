@@ -1,6 +1,6 @@
 """A vouched disk breaks the unique index of a shard key. The group refuses writes until that index is dropped, and the drop is refused too.
 
-Promise: "Delete the duplicates, drop the index, and create it again" (docs/operating.md).
+Promise: "Delete the duplicates, drop the index, and create it again" (docs/operate/runbooks.md).
 
 Cause: `choose_droppable` (crates/router/src/ddl/indexes.rs) keeps a shard key's last index, also one that a group cannot build.
 

@@ -5,7 +5,7 @@ That is acknowledged, and both exit with status 1, saying that they have been re
 again a second later, on the same directories, which nobody has emptied. They join again, and get votes once they can reach the rest. If their machines are then switched
 off, the "group of three" is one of five with two dead, and any one failure stops it. Newcomers that had begun to copy stay out, as voters do.
 
-Promise broken: P54 (docs/five-members.md), that `shrinkGroup` "removes members 4 and 5, dead or alive, and also calls off a growth".
+Promise broken: P54 (docs/operate/five-members.md), that `shrinkGroup` "removes members 4 and 5, dead or alive, and also calls off a growth".
 The page warns only against deleting their data while they are supervised.
 
 Cause: until a newcomer has passed the restart gate its disk counts as lost, and is not written to; nor is it after `withdraw`

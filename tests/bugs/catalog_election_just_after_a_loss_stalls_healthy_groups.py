@@ -3,7 +3,7 @@
 g1 is lost, and the catalog loses its primary as soon as that is accepted. An insert into g0, by a route that the router has used, is not served
 until the election ends. In the control the election comes three seconds later.
 
-Promise broken (docs/guarantees.md): P5. After a loss, only a request to that group, or by a new route, is said to need the catalog.
+Promise broken (docs/reference/guarantees.md): P5. After a loss, only a request to that group, or by a new route, is said to need the catalog.
 
 Cause: every retryable write and claim waits in `consult_loss_watermarks` (crates/router/src/commit/loss_watermarks.rs) once its router has heard of
 the loss, but they are read ahead only at the router's next tick, up to a second later."""

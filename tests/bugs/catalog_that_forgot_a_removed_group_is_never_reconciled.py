@@ -4,7 +4,7 @@ While one member of the catalog is down, the empty group g2 is removed, and its 
 and the operator vouches for the survivor. Moves between g0 and g1 then fail with "a group that was needed has been removed".
 So can `createIndexes`. Restarting the routers lets those through, though reconciling still fails. Format 30 made them.
 
-Promise: vouching brings the group back, and routers reconcile it by themselves (docs/operating.md).
+Promise: vouching brings the group back, and routers reconcile it by themselves (docs/operate/runbooks.md).
 
 Cause: `reconcile_catalog` (router/src/ddl/vouching/catalog.rs) needs an answer from every listed group. Until it ends, each
 `store_entry` goes through `adopt_forgotten`, which asks the removed group too.

@@ -4,7 +4,7 @@ While one member of the catalog is down, the empty group g2 is removed, and its 
 for the survivor. Old collections are served, but every insert into a new one fails with "a group that was needed has been removed". A router that is restarted
 waits for g2 instead. A second `removeShard` stays `ongoing`.
 
-Promise: P55; vouching brings the group back, and routers reconcile it by themselves (docs/operating.md).
+Promise: P55; vouching brings the group back, and routers reconcile it by themselves (docs/operate/runbooks.md).
 
 Cause: `reconcile_catalog` (crates/router/src/ddl/vouching/catalog.rs) passes over a group that its router knows to be removed, but does not record that in the
 catalog, which goes on listing it as active.

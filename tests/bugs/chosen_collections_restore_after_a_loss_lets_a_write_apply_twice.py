@@ -4,7 +4,7 @@ A retryable `$inc` adds 100 to an invoice, and a backup is taken. The write's ro
 emptied collection, and restores it with `--collection`. The invoice has its 100 again. The write is then sent again under its number, and the invoice has 200.
 This is not retry_known_only_to_a_dead_router_runs_again.py: here the first effect is back, and the backup has the number.
 
-Promises: P32, P58, and "Restoring that group's backup first bars every write that the backup holds" (docs/guarantees.md); P108, that a restored write never runs again.
+Promises: P32, P58, and "Restoring that group's backup first bars every write that the backup holds" (docs/reference/guarantees.md); P108, that a restored write never runs again.
 
 Cause: after a loss, a partial restore sends only `Sent::Spared` (crates/backup/src/backup/outcomes.rs), which leaves out every document that is not `certain`.
 Among those is the `o` that says how sessions are named, and without it `visit_namesakes` (crates/router/src/replays/outcomes.rs) finds no session.

@@ -2,7 +2,7 @@
 acknowledged. Only then does driver B write in another group, through the first. A transaction begins there after both, before that
 router has noticed the cut, and reads B's write. The cut heals, and it does not see A's.
 
-docs/guarantees.md says that a read which "begins after both sees both". It takes no cut if word of a fast clock is merely slower to
+docs/reference/guarantees.md says that a read which "begins after both sees both". It takes no cut if word of a fast clock is merely slower to
 reach the router than a write is to be replicated and answered.
 
 Cause: a transaction takes its snapshot from its router's clock, which keeps up only with the clocks that it has heard of

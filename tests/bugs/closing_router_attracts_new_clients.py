@@ -3,7 +3,7 @@
 One router has an idle cursor, as any report or tailing client leaves, so its drain takes all of `drain_s`. Meanwhile short programs start, one every 50 ms. Each makes a new
 client and sends `createIndexes`, as many frameworks do when they start. Of those that start in the drain's last two seconds, about half wait, and then fail with 91.
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md). The cursor that is lost is not theirs.
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md). The cursor that is lost is not theirs.
 It is `new_client_gets_errors_from_a_restart` again, in a later stage of the drain.
 
 Cause: c72f1a38. Once the router is `Closing`, `first_hello_delay` in crates/wire/src/leaving.rs delays no first `hello`, not even one that is known to be a monitor's. So a new

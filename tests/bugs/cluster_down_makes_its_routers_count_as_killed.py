@@ -4,7 +4,7 @@ A cluster is stopped and started in good order. Later a group is lost. No router
 be `aborted`. It is `OutcomeUnknown`, as it will be after every later loss, and every later backup restores with unknown outcomes. The control
 makes a rolling restart instead.
 
-Promise broken (docs/guarantees.md, "Routers are witnesses"): each router tells the catalog what it knows "when it is stopped", and such IDs are
+Promise broken (docs/reference/guarantees.md, "Routers are witnesses"): each router tells the catalog what it knows "when it is stopped", and such IDs are
 unknown only if one "is cut off, was ever killed, or was of 0.3.0"; P4.
 
 Cause: `cluster down` does not let the routers end before it stops the catalog, so `Drain::deregister` (crates/server/src/router/drain.rs) gets no

@@ -1,10 +1,10 @@
 """`cluster up` never again starts a cluster that was grown and shrunk by the manual's own two commands.
 
-docs/five-members.md grows a group with `cluster grow --dir`, and shrinks it with `cluster shrink --uri`. After that and a
+docs/operate/five-members.md grows a group with `cluster grow --dir`, and shrinks it with `cluster shrink --uri`. After that and a
 `cluster down`, or a reboot, every `cluster up` exits 1 and stops all that it had started. `cluster shrink --dir`, which would mend
 the launcher's file, needs a running cluster. A `shrink --dir` that is interrupted by a power cut ends in the same way.
 
-Promise: `shrinkGroup` removes members 4 and 5 (docs/five-members.md), and `cluster up` restarts the cluster in its directory.
+Promise: `shrinkGroup` removes members 4 and 5 (docs/operate/five-members.md), and `cluster up` restarts the cluster in its directory.
 
 Cause: only `shrink --dir` marks the two as removed in cluster.toml. `up` starts them, they exit saying that they have been removed,
 and `check_running` (waybill/src/cluster/up.rs) takes any exit for the failure of the whole start. It does allow for a group that was

@@ -2,7 +2,7 @@
 
 The values are 12,000 texts of accented letters. MongoDB 8.3 gives them all, and so does Waybill with no collation. With `en` it fails with 17217.
 
-Promise broken: P84 and P128 (docs/limits.md), that queries give MongoDB's results, and that input within the limits works.
+Promise broken: P84 and P128 (docs/reference/limits.md), that queries give MongoDB's results, and that input within the limits works.
 
 Cause: `Distinct::add` in crates/router/src/read/commands.rs counts the bytes of each value's collation key, and not those of the value."""
 import os

@@ -4,7 +4,7 @@ A transaction creates `pallets`, inserts a document, and commits, through router
 The catalog then elects. Router 1, which has not used the name yet, reads and updates the document, but its insert waits for the catalog.
 In the control the collection is created outside the transaction, and the insert is served.
 
-Promises broken: P5 (brief.md) and P40 (docs/guarantees.md), that the catalog's election delays no request for other groups' data.
+Promises broken: P5 (brief.md) and P40 (docs/reference/guarantees.md), that the catalog's election delays no request for other groups' data.
 "What waits for another group" says that groups keep copies of the routes, and does not list this wait.
 
 Cause: `settle_provisional` in crates/router/src/ddl/provisional.rs stores `confirmed()` in the catalog, and does not share it. So the group's copy

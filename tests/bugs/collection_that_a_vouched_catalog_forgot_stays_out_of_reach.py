@@ -3,7 +3,7 @@
 While one member of the catalog is down, two collections are made and filled, one of them sharded. The catalog loses its other two disks, and the
 operator vouches for the survivor. Both collections read as empty, and no backup has them.
 
-Promise: P55; vouching gives up only the writes that the disk lacks, and routers reconcile the rest by themselves (docs/operating.md).
+Promise: P55; vouching gives up only the writes that the disk lacks, and routers reconcile the rest by themselves (docs/operate/runbooks.md).
 
 Cause: `reconcile_catalog` (crates/router/src/ddl/vouching/catalog.rs) asked the groups only about the collections that the catalog lists.
 

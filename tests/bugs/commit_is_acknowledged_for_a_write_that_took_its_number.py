@@ -1,7 +1,7 @@
 """A retryable write takes the number of an open transaction, in one of that transaction's groups, while the other groups are stopped.
 The transaction aborts. Its commit, sent to another router, is acknowledged all the same. No stock driver uses a number twice.
 
-This breaks docs/guarantees.md: "A number is for one run", and an acknowledged commit has none of its writes.
+This breaks docs/reference/guarantees.md: "A number is for one run", and an acknowledged commit has none of its writes.
 
 Cause: it follows from retryable_write_takes_a_number_without_its_seats.py. A group kept one bit for a number that has committed, whether
 a write or a transaction used it, and gave that as its vote (`vote_cast` in crates/shard/src/commit.rs)."""

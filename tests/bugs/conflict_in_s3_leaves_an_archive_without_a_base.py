@@ -5,7 +5,7 @@ for the object `bases/0`, twelve times. The archiver prints `Following`, and tel
 fires. But the archive has no base, and takes none for 24 hours.
 
 Promise: it waits out a store that is down, prints `Following` once the first base is complete, and a disaster then loses under 15 s
-(docs/continuous-backup.md).
+(docs/operate/continuous-backup.md).
 
 Cause: after ten quick retries the library reports 409 as `AlreadyExists`. `Store::create` (backup/src/backup/archive/store.rs)
 then finds no such object, and returns false, as if something else had the name. `complete_base` in layout.rs ignores that.

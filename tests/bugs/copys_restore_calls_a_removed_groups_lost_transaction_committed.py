@@ -3,7 +3,7 @@
 A transaction writes a shipment and its invoice in g1, and a backup is taken. g1 is lost, formed again, and removed. The status is `OutcomeUnknown`. The operator restores
 a third collection under another name, and the status is now `committed`. This is restore_of_a_copy_calls_a_lost_transaction_committed.py again.
 
-Promises: P108; "A restore that only adds collections changes no status" (docs/backups.md).
+Promises: P108; "A restore that only adds collections changes no status" (docs/operate/backups.md).
 
 Cause: `Outcomes::restore` (crates/backup/src/backup/outcomes.rs) asks `listShards` whether there has been a loss, and its `losses` leaves out removed groups.
 So the backup's commits are sent as certain.

@@ -3,7 +3,7 @@
 Eighty threads share a pool of eight and one document. Half run transactions on it, and half increment it with `findAndModify`.
 The collection first stays put, and is then moved from group to group, with no fault. About one write in 10,000 fails, so a run can miss it.
 
-Promises: such a write gets "error 462, once, which its driver retries unseen" (docs/transactions.md), and a move gives an application no error (docs/reshaping.md).
+Promises: such a write gets "error 462, once, which its driver retries unseen" (docs/develop/transactions.md), and a move gives an application no error (docs/operate/reshaping.md).
 
 Cause, from reading the code: only a primary's memory says whether a write has waited before (shard/src/schedule/plain_waits.rs). A recipient or a new primary
 takes each repeat for the first, and a driver repeats a write only twice.

@@ -4,7 +4,7 @@ A cluster once had a router killed, and lost its only group. The operator has ev
 router stops hearing from the nodes for a few seconds. Its next statement is told that the transaction "may have committed in a group that has been lost",
 though no commit was ever sent. It should get `HostUnreachable` with `TransientTransactionError`, and be run again.
 
-Promises: P36, that drivers leave such a router; P34, that unprepared transactions rerun; "New sessions and transactions are served" (docs/guarantees.md).
+Promises: P36, that drivers leave such a router; P34, that unprepared transactions rerun; "New sessions and transactions are served" (docs/reference/guarantees.md).
 
 Cause: `confirm_rerun` (crates/wire/src/commands/sessions.rs) passes every advice to rerun through `check_not_put_back` (crates/router/src/replays/put_back.rs),
 which must ask a group, and gives `lost_outcome` if it cannot. A router that is cut off never can. It takes no notice of `forgetUnknownOutcomes`, so this has no end.

@@ -3,7 +3,7 @@
 Twenty workers run transactions in a loop. All the nodes are paused, as by a short cut between them and the routers, and then go on. Many workers get a `MongoNetworkError`
 with no label, so they know neither that the transaction is safe to run again, nor that its outcome is unknown.
 
-Promise broken: docs/guarantees.md, "It closes the statement's connection in place of giving an error, and a driver runs the work again under a new number". And P83, that
+Promise broken: docs/reference/guarantees.md, "It closes the statement's connection in place of giving an error, and a driver runs the work again under a new number". And P83, that
 Node's driver works unchanged. 0.3.0 has it too.
 
 Cause: a router that hears from too few claim replicas answers with `Advice::HangUp` (crates/wire/src/dispatch.rs). The first closed connection, or a failed `hello`, makes Node's

@@ -3,7 +3,7 @@
 The router that has the stream is cut off from every group, and an insert is acknowledged through the other. A `getMore` that may wait for 20 s
 is not failed until those are up, so its driver does not resume elsewhere. One that may wait half a second is failed then.
 
-Promise broken: P36, that such a router fails "its waiting requests, with HostUnreachable" after about two seconds (docs/guarantees.md).
+Promise broken: P36, that such a router fails "its waiting requests, with HostUnreachable" after about two seconds (docs/reference/guarantees.md).
 
 Cause: `get_more` in crates/wire/src/commands/reads.rs asks whether the router is cut off only once the wait has ended. Needs nft, and the right to use it."""
 import contextlib

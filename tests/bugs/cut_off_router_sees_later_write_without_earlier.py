@@ -2,7 +2,7 @@
 acknowledged. Only then does driver B write in another group, through the first. A transaction begins there after both, and reads B's
 write. The cut heals, and it does not see A's.
 
-docs/guarantees.md says that a read which "begins after both sees both". The same can happen if the router has only just started.
+docs/reference/guarantees.md says that a read which "begins after both sees both". The same can happen if the router has only just started.
 
 Cause: a transaction takes its snapshot from its router's clock (crates/router/src/transaction/session.rs `open`), which keeps up only
 with the clocks that it hears of (crates/router/src/runtime/clock.rs). Needs libfaketime, nft, and the right to use it."""

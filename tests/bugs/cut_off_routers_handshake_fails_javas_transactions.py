@@ -2,7 +2,7 @@
 
 Twenty workers run transactions in a loop, and all the nodes are paused. The workers get error 6 with no label, at once, until the driver next polls.
 
-Promise broken: docs/guarantees.md, by which a cut-off router "closes the statement's connection in place of giving an error, and a driver runs the work again under a new
+Promise broken: docs/reference/guarantees.md, by which a cut-off router "closes the statement's connection in place of giving an error, and a driver runs the work again under a new
 number". And P36: it fails `hello` "so drivers leave it".
 
 Cause, as far as it was traced: the error is that of a new connection's handshake, by the driver's stack. The router closes the statements' connections, and the reruns open

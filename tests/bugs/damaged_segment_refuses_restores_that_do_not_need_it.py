@@ -3,7 +3,7 @@
 The archive has several bases. A restore to a time before the newest needs nothing from that base's number on, yet it is refused, and so is
 `--list-times`. With `--keep-days 14`, two weeks of sound bases and changes are refused for one object of a few hundred bytes.
 
-Promise: `--to-time` gives any archived second, and refuses only "if an object that it needs is damaged" (docs/continuous-backup.md).
+Promise: `--to-time` gives any archived second, and refuses only "if an object that it needs is damaged" (docs/operate/continuous-backup.md).
 
 Cause: `Moment::locate` (backup/src/backup/archive/moment.rs) goes through the bases from the newest, and fails on the first whose segment
 it cannot read, without trying an earlier one.

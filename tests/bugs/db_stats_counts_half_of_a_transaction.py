@@ -1,7 +1,7 @@
 """Transactions move one document back and forth between two collections, so the database always holds exactly one. `dbStats` sometimes
 says that it holds none, or two. It is right again as soon as they stop.
 
-docs/compatibility.md calls the figures exact, and a reader should see all of a transaction or none.
+docs/reference/compatibility.md calls the figures exact, and a reader should see all of a transaction or none.
 
 Cause: crates/wire/src/commands/statistics.rs `db_stats` measures one collection after another, each at its own time. For the same reason it
 misses one that is renamed meanwhile. `collStats` of over 100,000 documents can count half of a transaction too, since each group gives its latest tally."""

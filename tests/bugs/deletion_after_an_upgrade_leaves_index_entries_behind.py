@@ -4,7 +4,7 @@ Under 0.3.0, a document with 2.3 MB of text is stored in a collection whose uniq
 The changelog advises shortening it beforehand, since it "now passes the limit on work (146)". But deleting the document afterwards gives no error, nor does shortening the text.
 Its old index entries stay for good. So an insert into the empty collection is refused as a duplicate, and `validate` says that all is well.
 
-Promise broken: P70 (docs/indexes.md), that indexes change atomically with each write, and every plan finds the same matches; and P122.
+Promise broken: P70 (docs/develop/indexes.md), that indexes change atomically with each write, and every plan finds the same matches; and P122.
 
 Cause: `Edit::plan` in crates/shard/src/data/edit.rs takes an old version whose keys cannot be made for one that has no entries, whatever the error but `InternalError`.
 That holds only while the price of work never rises, and `CONTRACTION_WORK` in crates/document/src/collation/icu.rs has raised it. Needs WAYBILL_OLD."""

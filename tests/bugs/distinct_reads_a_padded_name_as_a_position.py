@@ -3,7 +3,7 @@
 Each document has `years`, a list of tables by month: `{"01": 5, "02": 6}`. `distinct("years.01")` gives the whole second table.
 MongoDB 8.3 does not read `01` as a position, and gives nothing.
 
-Promise broken: P84 and P85 (docs/query-language.md), that queries give MongoDB's results.
+Promise broken: P84 and P85 (docs/reference/query-language.md), that queries give MongoDB's results.
 
 Cause: `Distinct::gather` in crates/router/src/read/commands.rs uses `str::parse`, which takes `01` and `+1` for 1."""
 import os

@@ -3,7 +3,7 @@
 One member of g1 is down, and a thousand ranges move there, none next to another. With no client at all, g0's primary then uses a sixth of a core, on the one
 thread that serves the group, in stalls of 15 ms or more. With 1,750 it is nearly half. Before kept ranges it was a hundredth, also with 2,500.
 
-Promise: a member that is down costs a donor only space and covered queries (docs/reshaping.md).
+Promise: a member that is down costs a donor only space and covered queries (docs/operate/reshaping.md).
 
 Cause: every 100 ms `KeptRanges::review` (crates/shard/src/migration/kept.rs) calls `is_readable` for each kept range, and that filters all of the ownership's
 starts. `review_due` is counted from the review's beginning, so one that takes over 100 ms runs again at once. `continue_sweeps` has a like square, in `contains`.

@@ -2,7 +2,7 @@
 
 Before 270ed465 each was refused (146) within a quarter of a second. With CONTROL=1 the locale is English, which draws on no allowance.
 
-Promises broken: P38 (a primary "works in slices"), and docs/limits.md, where a user's costly step is "of up to 0.25 s".
+Promises broken: P38 (a primary "works in slices"), and docs/reference/limits.md, where a user's costly step is "of up to 0.25 s".
 
 Cause: `charge_reading`, in crates/document/src/collation/icu.rs, draws on the allowance for any comparison that a query asks for, and not only
 for stored keys. So a step that cannot pause is six budgets long, and other requests wait for one such step of each find."""

@@ -4,7 +4,7 @@ An idle cluster has 1,000 empty collections that are sharded by a hash, as `impo
 the balancer's router keeps some of its connections waiting for seconds, even for a `ping`, round after round. The drain moves about one collection a second, and
 has no `note` and no `secondsLeft`. With 50 KB in each collection it is about a hundred times faster.
 
-Promises: P65, and "How long it takes" (docs/reshaping.md), which counts only bytes; "What applications see of a move" there.
+Promises: P65, and "How long it takes" (docs/operate/reshaping.md), which counts only bytes; "What applications see of a move" there.
 
 Cause: under 32 KiB a hashed collection is weighed by `expected_samples` (crates/catalog), which encodes 4,096 hashes afresh. `Outlook::new` in
 crates/router/src/reshape/plan.rs calls it for every such collection, in both `remember` and `consider_moves`, in every round, and `round` never yields.

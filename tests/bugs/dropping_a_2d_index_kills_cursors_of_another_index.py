@@ -3,7 +3,7 @@
 They fail with 175, "the index that the cursor was using has been dropped", be they of `$geoWithin` or `$nearSphere`. A snapshot session that has
 already searched by that index gets 246, "newer than its snapshot". Before 87ef8af6 all went on, and MongoDB's cursors do.
 
-Promises broken: P13 and P80. docs/special-indexes.md gives those errors only for an index that was built after the snapshot.
+Promises broken: P13 and P80. docs/develop/special-indexes.md gives those errors only for an index that was built after the snapshot.
 
 Cause: `redefine` in crates/shard/src/serve/define.rs sets `Build::Ready(now)` on each index that `promotes` (crates/shard/src/data/usable.rs) names.
 That is meant for a `$geoNear` with no `key`, but every search goes by that time, even one that names its field."""

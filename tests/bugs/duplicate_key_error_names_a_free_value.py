@@ -4,7 +4,7 @@
 S-5 is given S-2 by `$push`. Each write is rightly refused, but `keyValue` and the message name S-7 and S-5. MongoDB 8.3 names S-2.
 So an application tells its user that the wrong seal is taken, or looks up the holder of `keyValue` and gets nothing, or the writer's own document.
 
-Promise broken: P84 and P85 (docs/query-language.md, docs/compatibility.md), that writes and indexes answer as MongoDB's do.
+Promise broken: P84 and P85 (docs/reference/query-language.md, docs/reference/compatibility.md), that writes and indexes answer as MongoDB's do.
 
 Cause: `IndexSpec::duplicate_key_error` in crates/document/src/index/spec/keys.rs shows the document's first key.
 `checked_edit_as` in crates/shard/src/serve/statement.rs knows which entry clashed, and does not pass it on."""

@@ -3,7 +3,7 @@
 A group keeps a ledger row for each 512 numbers of a session. This makes 300 of them, and then 3,000, by skipping numbers. At each size it counts
 the bytes that a restarted archiver is sent for three idle segments, after an election. They should not grow with the ledger.
 
-Promise broken (docs/continuous-backup.md): "a disaster loses under 15 s of writes". With three million rows, which is six minutes of the peak, it was 20 s.
+Promise broken (docs/operate/continuous-backup.md): "a disaster loses under 15 s of writes". With three million rows, which is six minutes of the peak, it was 20 s.
 
 Cause: `gather` in crates/backup/src/backup/archive/follow.rs listed all groups' whole ledgers for each segment, and stored the difference."""
 import contextlib

@@ -3,7 +3,7 @@
 Both routers have read a collection. Through one, it is dropped, and a view takes its name. Through the other, `find().explain()` is refused with 166,
 "is a view, not a collection". A `find` would have been answered, and so is a second `explain`.
 
-Promise broken: P25 (docs/guarantees.md), that any router sees what was acknowledged before the request began.
+Promise broken: P25 (docs/reference/guarantees.md), that any router sees what was acknowledged before the request began.
 
 Cause: `Operation::explained` asks whether the name is a view's only of the cached route, and does not start again once a group has called that stale."""
 from pymongo import MongoClient

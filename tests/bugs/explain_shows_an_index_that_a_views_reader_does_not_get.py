@@ -3,7 +3,7 @@
 `billed` joins `shipments` to `rates`. Its reader asks for one shipment by its shard key, and `explain` says that only g0 is asked. But while g1 is away the query
 does not answer. In 0.3.0 it did. With CONTROL=1 the reader may read `rates` too.
 
-Promises broken: P82 (`explain` shows the plan that really ran, and only the groups asked). docs/security.md denies indexes only to a reader with no right to the view's collection.
+Promises broken: P82 (`explain` shows the plan that really ran, and only the groups asked). docs/operate/security.md denies indexes only to a reader with no right to the view's collection.
 
 Cause: 828500f8 gave such a reader the barrier in `stages_of_view`. `explained`, in crates/router/src/read/explained.rs, still asks only `sees_beneath`, and plans `view.stages` without it."""
 from _cluster import paused, run, shard_by_range

@@ -3,7 +3,7 @@
 A forgotten writer touches the source just as the cut-over starts expiry, so it exits 1, and the applications stay on the source. There the readings are then to be
 kept for good: `collMod` sets `expireAfterSeconds: "off"`. The next cut-over exits 0. The target still has the old lifetime, and deletes every reading once it has passed.
 
-Promises broken: P119, that options and later changes to them are carried; P120; "Until then it ... expires nothing" (docs/migrating.md).
+Promises broken: P119, that options and later changes to them are carried; P120; "Until then it ... expires nothing" (docs/start/migrating.md).
 
 Cause: `start_expiry` in crates/backup/src/migrate/cut_over.rs counts on the next run to stop the expiry. That run remakes TTL indexes, but `change_options` in
 schema.rs has no `expireAfterSeconds: "off"` among its `defaults`, and `note_options` then records the target's lifetime as if it were right."""

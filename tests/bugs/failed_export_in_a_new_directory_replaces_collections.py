@@ -4,7 +4,7 @@ An export of shop.accounts and shop.payments is killed after the first. The dire
 collection did not finish", replaces shop.accounts all the same, and then exits 1. Accounts are back at the time of the export, and payments are not.
 In an old directory the same failure is refused, with "nothing was changed".
 
-Promise broken: P117, and "What a failed export leaves replaces nothing" (docs/import-export.md).
+Promise broken: P117, and "What a failed export leaves replaces nothing" (docs/start/import-export.md).
 
 Cause: `find_sources` in crates/backup/src/exchange/import.rs looks only at the `unfinished_mark` of each source. A collection that has a mark and no file yet is no
 source, so its mark only reaches `name_if_skipped`, and a problem that is reported there stops no replacement."""

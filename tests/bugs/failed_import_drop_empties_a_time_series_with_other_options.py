@@ -3,7 +3,7 @@
 A time series is exported, and its granularity is then changed. The import loads the replacement, drops the live time series, and makes it again. MongoDB then refuses
 the inserts that would fill it: its fail point stands in for a full disk. The import exits 1, and names the replacement, which it keeps. The time series is empty.
 
-Promise broken: P117, that a collection is replaced whole or not at all (docs/import-export.md names this limit).
+Promise broken: P117, that a collection is replaced whole or not at all (docs/start/import-export.md names this limit).
 
 Cause: MongoDB renames no time series, and its `$out` keeps the old options. So `make_again` in crates/backup/src/exchange/time_series.rs drops and then copies.
 

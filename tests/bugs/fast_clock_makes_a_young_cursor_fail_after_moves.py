@@ -3,7 +3,7 @@
 A cursor is open while a small range is moved 270 times. A router then starts with its clock three days ahead, and the range is moved three more times.
 The cursor, on a router whose clock is right, fails with `QueryPlanKilled`, which blames a full record of moves. That record holds about 20 KiB of its 1 MiB.
 
-Promise broken: P63, that a move fails no cursor, and that cursors outlive about 10,000 moves; the promises hold "however far clocks disagree" (docs/guarantees.md).
+Promise broken: P63, that a move fails no cursor, and that cursors outlive about 10,000 moves; the promises hold "however far clocks disagree" (docs/reference/guarantees.md).
 Versions and the history of changes are both aged by monotonic clocks, so that a jump expires nothing. The record of moves is not. 0.3.0 has it too.
 
 Cause: `forget_past`, in crates/catalog/src/moves.rs, drops the moves that are 48 hours old by cluster time, and that follows the fastest clock.

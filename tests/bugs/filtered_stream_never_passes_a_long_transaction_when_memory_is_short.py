@@ -2,7 +2,7 @@
 
 A transaction has one large event that the filter wants, and then 20,000 that it drops. With CONTROL=1 the wait is 5 s, and not 5 ms.
 
-Promise broken: P94 (streams give each change), and docs/change-streams.md: "When its memory is short, streams wait for it".
+Promise broken: P94 (streams give each change), and docs/develop/change-streams.md: "When its memory is short, streams wait for it".
 
 Cause: the large event is held until its transaction's end. `EventSource::fill` ends the batch on time before that, and `ChangeStream::shed`, in
 crates/router/src/read/watch/stream.rs, rewinds to the held event. So every batch begins at the same place."""

@@ -5,7 +5,7 @@ A consumer follows only the inserts of a busy collection, with `updateLookup`, a
 though its filter drops it. That outlasts `timeoutMS`, so it fails (50). No later token has been given, so each further try begins at the same place.
 With `batchSize: 0` the `getMore` does the same, ignoring `maxAwaitTimeMS`. MongoDB 8.3 passes such updates about eighteen times as fast, as Waybill does with no lookups.
 
-Promise broken: P96 and P99 (docs/change-streams.md), that a token works, and that a stream which is behind catches up; and P85, for `maxAwaitTimeMS`.
+Promise broken: P96 and P99 (docs/develop/change-streams.md), that a token works, and that a stream which is behind catches up; and P85, for `maxAwaitTimeMS`.
 
 Cause: `EventSource::fill` in crates/router/src/read/watch/source.rs heeds its deadline only if it has found no events, and so `ChangeStream::next` goes on for as
 long as there are events to drop. `ChangeStream::step` looks up each update before any filter is tried."""

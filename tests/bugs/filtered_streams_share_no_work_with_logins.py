@@ -3,7 +3,7 @@
 Two hundred streams, each for one customer, pass 10,000 events of others. They cost as much as streams with `showExpandedEvents`, which never share.
 With CONTROL=1 there are no logins, and they cost a third of that. 0.3.0 shares with logins too.
 
-Promise broken: docs/change-streams.md, "Put `$match` first: streams with no `fullDocument` or other such option then share most of their work."
+Promise broken: docs/develop/change-streams.md, "Put `$match` first: streams with no `fullDocument` or other such option then share most of their work."
 
 Cause: a09d0578 put `reader_tag` in `Presentation`. `ChangeStream::new`, in crates/router/src/read/watch/stream.rs, uses the shared rendering only
 if `presentation == Presentation::default()`, which is now false for every user."""

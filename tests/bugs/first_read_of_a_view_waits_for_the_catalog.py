@@ -1,7 +1,7 @@
 """While the catalog elects, a router cannot read a view that it has not read since the view was last changed, although the view's
 collection is in a healthy group, and the router can read that.
 
-This is what is left of `views_stall_while_the_catalog_elects`, against the README's fifth promise. docs/guarantees.md admits it.
+This is what is left of `views_stall_while_the_catalog_elects`, against the README's fifth promise. docs/reference/guarantees.md admits it.
 
 Cause: a view's sponsor can say that a cached definition still holds, but keeps no copy to give out (crates/router/src/ddl/views.rs)."""
 from _cluster import Cluster, run

@@ -3,7 +3,7 @@
 While one member of the catalog is down, g1 is added and given a new collection. The catalog loses its other two disks, and the operator vouches for the survivor.
 Meanwhile router 1 has restarted, and router 0, which knows of g1, is paused. Once it goes on, g1 is listed again, but its collection is not.
 
-Promise: a forgotten collection "is taken from the groups" (docs/operating.md).
+Promise: a forgotten collection "is taken from the groups" (docs/operate/runbooks.md).
 
 Cause: only a reconciliation looked for collections with no entry, and only once, in the groups that were listed then (crates/router/src/ddl/vouching/catalog.rs).
 

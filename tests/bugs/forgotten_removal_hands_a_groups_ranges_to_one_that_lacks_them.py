@@ -4,7 +4,7 @@ While one member of the catalog is down, g2 is added, and g1 is drained into it 
 the survivor. Reads then succeed without any of g1's documents, though those are older than the survivor's disk, and are whole on g2's three. An insert
 of one of their `_id`s is acknowledged. No log line says that documents are missing.
 
-Promises: P55, that vouching costs only the latest writes; P25 and P59; "A move: it is taken from the groups" (docs/operating.md).
+Promises: P55, that vouching costs only the latest writes; P25 and P59; "A move: it is taken from the groups" (docs/operate/runbooks.md).
 
 Cause: `adopt_removal` (crates/router/src/ddl/vouching/removals.rs) assumes that the entries have caught up, but only listed groups were asked, and g2 is not listed.
 `without_group` (crates/catalog/src/moves.rs) then hands every range that is still g1's to the first active group.

@@ -3,7 +3,7 @@
 While one member of the catalog is down, g1 is drained and removed, and `$out` replaces a collection that had been there. The catalog loses its other two disks,
 and the operator vouches for the survivor.
 
-Promise: a forgotten drop is finished, and a new collection is taken from the groups (docs/operating.md).
+Promise: a forgotten drop is finished, and a new collection is taken from the groups (docs/operate/runbooks.md).
 
 Cause: only a collection's listed owners were asked whether it had been dropped (crates/router/src/ddl/vouching/catalog.rs), and g1 can no longer say.
 

@@ -2,7 +2,7 @@
 
 While one member of the catalog is down, a collection in g1 is dropped, and g1 is removed. The catalog loses its other two disks, and the operator vouches for the survivor.
 
-Promise: only that collection's ranges fail until it is dropped again (docs/operating.md).
+Promise: only that collection's ranges fail until it is dropped again (docs/operate/runbooks.md).
 
 Cause: g1 stays listed until then. The first new collection asks every listed group for its last id, and nothing stood in for a removed one (crates/router/src/runtime/removed.rs).
 

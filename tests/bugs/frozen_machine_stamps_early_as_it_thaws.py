@@ -1,7 +1,7 @@
 """A router's machine is frozen, and both of its clocks stand still, as a paused virtual machine's can. A lease is renewed with `$$NOW`
 as it thaws, and is stamped with the time at which it froze. A TTL index then deletes it early. A second later, stamps are right again.
 
-This breaks docs/indexes.md: "No one machine's clock expires anything early".
+This breaks docs/develop/indexes.md: "No one machine's clock expires anything early".
 
 Cause: a slow clock is corrected by its witnesses' last readings, which are carried forward by the machine's own stopwatch
 (crates/protocol/src/witnesses.rs). Until it has heard them again, nothing on the machine shows that any time has passed. Needs libfaketime."""

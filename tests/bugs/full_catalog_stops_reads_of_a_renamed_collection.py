@@ -1,5 +1,5 @@
 """If the catalog's disks fill in the middle of a rename, the collection can be neither read nor written under either name until there is
-room, though its own group is well. By docs/guarantees.md, 6, a full disk only "refuses writes", and by docs/operating.md "reads go on".
+room, though its own group is well. By docs/reference/guarantees.md, 6, a full disk only "refuses writes", and by docs/operate/runbooks.md "reads go on".
 
 Cause: no group serves a collection once a rename has suspended it, and both to finish the rename and to call it off are writes to the
 catalog (`decide` in crates/router/src/ddl/rename.rs). A full group refuses those as it does a client's (crates/shard/src/statement.rs).

@@ -1,5 +1,5 @@
 """If the catalog's disks fill while a range is being handed over, every backup fails at once until there is room, and reads of that
-collection are refused, though all its groups are well. By docs/backups.md a backup "outlives faults", and by docs/guarantees.md, 6,
+collection are refused, though all its groups are well. By docs/operate/backups.md a backup "outlives faults", and by docs/reference/guarantees.md, 6,
 a full disk only "refuses writes".
 
 Cause: whoever finds the donor ahead of the catalog first stores its choice there (`settle_turn` in crates/router/src/reshape/moves.rs),

@@ -4,7 +4,7 @@ The view `nearby` lists the names of the drivers who live within 50 km of the de
 adds `{$project: {home: {$meta: "geoNearPoint"}}}`, and is given each driver's home. `find` and `$unionWith` always did so;
 `aggregate` and `$lookup` refused (40218) until a493e216 and 16747317. MongoDB 8.3 gives it too.
 
-Promise broken: P135, and docs/security.md: "a view can show a user some documents or some fields". It admits only that timing and order show.
+Promise broken: P135, and docs/operate/security.md: "a view can show a user some documents or some fields". It admits only that timing and order show.
 
 Cause: a query's stages are put after the view's, and `carry` in crates/document/src/pipeline/measured.rs then takes each measure that they read
 through the view's own `$project`. `geoNearPoint` is a copy of the stored field. Nothing asks whether the user may read the collection beneath."""

@@ -4,7 +4,7 @@ The view `nearby` is on `depots`, which its reader may read. It adds the names, 
 The reader has no right to `drivers`, but adds `{$project: {home: {$meta: "geoNearPoint"}}}`, and is given each driver's home.
 With CONTROL=1 the reader may not read `depots` either, and gets nothing.
 
-Promise broken: P135, and docs/security.md: "a view can show a user some documents or some fields".
+Promise broken: P135, and docs/operate/security.md: "a view can show a user some documents or some fields".
 
 Cause: `stages_of_view`, in crates/router/src/read/views.rs, adds `forgetting_places` only if not `sees_beneath`. That asks about the
 view's `viewOn` alone, and not about the other collections that its stages read."""

@@ -5,7 +5,7 @@ vouches for the survivor, and one of the lost disks turns up. The runbook says t
 document, and write back what should stand. The moved documents' lines look just like the true deletion's: `op` is `delete`, and
 the live document is unchanged. An operator who carries them out deletes the whole range.
 
-Promise: each line is one document's last state (docs/operating.md, WaybillWritesGivenUp).
+Promise: each line is one document's last state (docs/operate/runbooks.md, WaybillWritesGivenUp).
 
 Cause: `Salvage` (shard/src/salvage.rs) takes every tombstone for a deletion, also those by which a donor clears a range that it
 has given away. It never asks whether the group owned the document.

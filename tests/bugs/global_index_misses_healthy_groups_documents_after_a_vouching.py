@@ -4,7 +4,7 @@ While one member of g0 is down, documents are inserted. The other two disks of g
 as the runbook says. The new documents of g0 are given up, which is allowed. Those of the other groups are all there. But a query by the
 indexed field finds nothing for about a fifth of them, and that does not pass.
 
-Promise: a global index changes no answer (docs/indexes.md). Vouching excuses only the writes that it gives up (docs/guarantees.md).
+Promise: a global index changes no answer (docs/develop/indexes.md). Vouching excuses only the writes that it gives up (docs/reference/guarantees.md).
 
 Cause: a writer posts each entry to just one of its value's three index shards (protocol/src/global.rs), and g0 has lost those that it took
 meanwhile. Nothing withdraws or rebuilds the index when one of its index shards begins a new era.

@@ -2,7 +2,7 @@
 
 Before `finalize`, a group with a replaced member loses all its disks, and is vouched for. The last release's `cluster restart` then stops the replacement, which cannot start again.
 
-Promise: docs/upgrading.md: until you finalise, nothing is stored that the older build could not read; `cluster restart` first checks that its build could start on every directory.
+Promise: docs/operate/upgrading.md: until you finalise, nothing is stored that the older build could not read; `cluster restart` first checks that its build could start on every directory.
 
 Cause: the new membership does not name the node, and only this build knows the file `replacement.ADDRESS` (server/src/node/disk.rs). The last release takes it for a replacement on a member's directory.
 

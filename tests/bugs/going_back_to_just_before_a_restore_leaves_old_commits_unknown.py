@@ -3,7 +3,7 @@
 A transaction commits after Monday's backup, and before the archive's base. Later, Monday's backup is restored over the cluster by mistake. The operator restores the archive into a new
 cluster, to the last moment before that. The transaction is whole there, and its status is `OutcomeUnknown`. There is no fault.
 
-Promise: P108; "a transaction or retryable write from before the restored time is `committed`" (docs/continuous-backup.md). Its exceptions are only from within seconds of that time.
+Promise: P108; "a transaction or retryable write from before the restored time is `committed`" (docs/operate/continuous-backup.md). Its exceptions are only from within seconds of that time.
 
 Cause: `write_piece` (crates/backup/src/backup/archive/outcomes.rs) takes the first listing after the restored time. It doubts that listing's certain outcomes, since their restore
 may have come later, but keeps its marks of erasure, which may have too.

@@ -2,7 +2,7 @@
 
 A nightly export fails, because shop.scratch is dropped while it is read. It is run again into the same directory, and succeeds. scratch.unfinished stays for ever.
 
-Promise broken: P115, and "a directory has `NAME.unfinished` for each collection that was not written" (docs/import-export.md). Release 0.3.0 imports it with exit 0.
+Promise broken: P115, and "a directory has `NAME.unfinished` for each collection that was not written" (docs/start/import-export.md). Release 0.3.0 imports it with exit 0.
 
 Cause: `hide_stale_files` in crates/backup/src/exchange/export.rs goes by `name_files`, which knows no `.unfinished`, and only a collection's own export removes its mark."""
 import os

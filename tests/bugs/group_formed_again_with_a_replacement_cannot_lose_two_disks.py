@@ -3,7 +3,7 @@
 A member is replaced, and keeps `--replaces`, as `waybill cluster` always leaves it. All three disks are lost, and the group is vouched for. Later that member and one other
 lose their disks. The runbook's vouching for the survivor is refused for good. The replacement says to bring the other member back first, and that one waits for the replacement.
 
-Promise: after two lost disks of three, vouching for the survivor brings the group back (docs/operating.md); `--replaces` "may be left in the node's configuration" (docs/repair.md).
+Promise: after two lost disks of three, vouching for the survivor brings the group back (docs/operate/runbooks.md); `--replaces` "may be left in the node's configuration" (docs/operate/repair.md).
 
 Cause: the new group's membership does not name the node, so on an empty disk it is an applicant again, and answers no probe. `stop_applying_if_group_is_lost`
 (replica/src/membership.rs) ends that only if both peers are empty.

@@ -5,7 +5,7 @@ the disks pass `disk_reserve_mib`. `releaseChanges` would free all that room, bu
 consumer would catch up, and a lower `retentionMiB`. Dropping a collection and lowering `disk_reserve_mib` live are refused too.
 With CONTROL=1 the catalog has disks of its own: the release succeeds, and writes resume.
 
-Promises broken: P46 (a full disk "resumes without a restart") and P101. docs/operating.md does not list these commands among those that a full catalog refuses.
+Promises broken: P46 (a full disk "resumes without a restart") and P101. docs/operate/runbooks.md does not list these commands among those that a full catalog refuses.
 
 Cause: `store_change_settings` in crates/router/src/changes/settings.rs writes to the catalog without `with_reserve`. 0.3.0 has it too. It needs root; see _power.py."""
 import contextlib

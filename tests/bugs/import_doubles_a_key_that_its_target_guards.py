@@ -3,7 +3,7 @@
 The target is empty at the start. It has a caseless collation or an index with `prepareUnique` that the dumped collection lacked, and the dump breaks
 that rule. Or both have the rule, and an application takes one of the dump's keys while the import runs.
 
-Promise broken (docs/import-export.md): "A bad record is reported with its position, whether it cannot be read or the cluster refuses it".
+Promise broken (docs/start/import-export.md): "A bad record is reported with its position, whether it cannot be read or the cluster refuses it".
 
 Cause: `Load::insert` in crates/backup/src/exchange/load.rs sent a refused document again with `allowTwins`, which checks neither kind of key.
 That is right only if the key's holder came from the dump, and the dumped collection had the same rule."""

@@ -3,7 +3,7 @@
 The replacement has been loaded whole. The import drops the live time series, and begins to copy the replacement into a new one. A connection breaks there. The import
 exits 1 with "only some collections may have been replaced", and drops the whole replacement too. The collection is empty.
 
-Promise broken: P117: a collection is replaced whole or not at all, and "the old one serves" meanwhile (docs/import-export.md, which names no exception).
+Promise broken: P117: a collection is replaced whole or not at all, and "the old one serves" meanwhile (docs/start/import-export.md, which names no exception).
 
 Cause: `Swap::finish` in crates/backup/src/exchange/replacement.rs drops and then copies, in many steps of which any may fail, and `replace` in import.rs then abandons
 every stand-in, although this one is by now the only whole copy in the server."""

@@ -3,7 +3,7 @@
 It fails at its last step with "Copying indexes for $out failed", having replaced the collections that come earlier and not those that come later.
 It says to run it again, which fails in the same place. The dump is its own export of that same database.
 
-Promises: P117, that all are replaced or none; "one that is unsharded and has the dump's options is overwritten in one step" (docs/import-export.md).
+Promises: P117, that all are replaced or none; "one that is unsharded and has the dump's options is overwritten in one step" (docs/start/import-export.md).
 
 Cause: MongoDB's `$out` makes its temporary time series with the usual index, and then cannot copy the old one's (85). `overwrite` in
 crates/backup/src/exchange/time_series.rs drops unlisted indexes only afterwards, and does not fall back to `make_again` for that code.

@@ -3,7 +3,7 @@
 A time series is exported with an index and a granularity of hours. The live one has MongoDB's default granularity, and other measurements. A user with `readWrite`
 imports the dump with `--drop`. The import exits 1. The old measurements are gone, and the dump's granularity and index are missing. Every repeat fails alike.
 
-Promises broken: P115 and P117, and that the tools "need the roles `read` and `readWrite`, and also work against MongoDB itself" (docs/import-export.md).
+Promises broken: P115 and P117, and that the tools "need the roles `read` and `readWrite`, and also work against MongoDB itself" (docs/start/import-export.md).
 The build before 08e8d6f7 drops and refills it, and exits 0.
 
 Cause: `overwrite` (crates/backup/src/exchange/time_series.rs) now changes the lifetime and the granularity by `collMod`, which MongoDB's `readWrite` lacks.

@@ -3,7 +3,7 @@
 A restore into an empty cluster has closed its two names, and is about to rename. An import replaces the placeholder of one, which opens the name, and an application
 writes there. The restore then renames its own collection over it. The import's documents and the acknowledged write are gone.
 
-Promises: P107, "renaming or replacing a closed name fails with error 117" (docs/backups.md); P105, that nothing is replaced without `--drop`; P1.
+Promises: P107, "renaming or replacing a closed name fails with error 117" (docs/operate/backups.md); P105, that nothing is replaced without `--drop`; P1.
 
 Cause: crates/router/src/ddl/rename.rs lets any command with a permit (`is_tool`) replace a closed name, and an import has one too.
 `put_in_place` in crates/backup/src/backup/restore.rs counts on finding its own placeholder, and renames with `dropTarget`.

@@ -4,7 +4,7 @@ A database with one collection and five views is exported, and imported again wi
 An application that reads a view meanwhile is told that it is empty. A report that copies the view with `$out` then would empty its own target.
 The script holds up one of the import's commands, only so as to be certain of reading at that moment.
 
-Promise: "Meanwhile the cluster holds both copies, and the old one serves" (docs/import-export.md).
+Promise: "Meanwhile the cluster holds both copies, and the old one serves" (docs/start/import-export.md).
 
 Cause: `Replacement::complete_all` in crates/backup/src/exchange/replacement.rs drops every old view (`vacate`) before it makes the first new one, even a view that has
 not changed. So the gap grows with the number of views, and an import that is killed there leaves none of them. `collMod` could redefine a view in one step.

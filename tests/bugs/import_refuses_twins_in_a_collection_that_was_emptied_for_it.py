@@ -3,7 +3,7 @@
 `import --drop` refuses a collection with zones, and says to "empty it, and import without --drop". The operator does so. A move had brought both warehouses'
 pallets into one group, so the import refuses every second one, and exits 1. No option loads them.
 
-Promises: P115; "`allowTwins`, which `waybill restore` and `import` use" (docs/sharding.md).
+Promises: P115; "`allowTwins`, which `waybill restore` and `import` use" (docs/develop/sharding.md).
 
 Cause: `Load::insert` in crates/backup/src/exchange/load.rs admits twins only if it has made the collection itself, and not if it found it empty.
 

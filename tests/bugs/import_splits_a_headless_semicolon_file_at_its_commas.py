@@ -2,7 +2,7 @@
 
 Many programs end each row with the separator, as in `Ada;1,5;`. The live collection is replaced with {name: "Ada;1", kg: "5;"}. Without that last semicolon it is refused.
 
-Promises broken: P116 and P117: "what may be another separator is named as the cause, and never guessed at" (docs/import-export.md).
+Promises broken: P116 and P117: "what may be another separator is named as the cause, and never guessed at" (docs/start/import-export.md).
 
 Cause: with --fields, `check_separator` in crates/backup/src/exchange/table.rs doubts only if every row has exactly one separator fewer than there are names, although
 `check_shape` lets a row have more columns that are empty."""

@@ -1,6 +1,6 @@
 """A date's layout that ends in `ET` or `PT` matches that as mere text, so the times are stored as UTC, hours early, with exit 0.
 
-Promise broken (docs/import-export.md): "A zone's name, such as `CET`, is refused unless it follows an offset".
+Promise broken (docs/start/import-export.md): "A zone's name, such as `CET`, is refused unless it follows an offset".
 
 Cause: `translate` in crates/backup/src/exchange/dates.rs took only words of three letters or more for zones."""
 from _cluster import Cluster, run

@@ -3,7 +3,7 @@
 The file is no sharded collection's dump: it has an old and a new row for each order. Before 51c12201 the repeats were reported (E11000), and
 nothing was replaced. Now the collection is replaced by one that has each order twice, in one group. With CONTROL=1 there is no `--shard-key`.
 
-Promises broken: P116 and P117; docs/import-export.md gives a duplicate `_id` as its example of a bad record.
+Promises broken: P116 and P117; docs/start/import-export.md gives a duplicate `_id` as its example of a bad record.
 
 Cause: `may_have_twins`, in crates/backup/src/exchange/load.rs, is meant for when "the dump's collection was sharded". But it asks
 `definition.shard_key`, which `--shard-key` sets too."""

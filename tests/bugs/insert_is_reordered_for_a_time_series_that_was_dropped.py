@@ -1,6 +1,6 @@
 """An insert is stored with its fields reordered, for the sake of a time series that has been dropped.
 
-A fleet keeps {lng, lat} in its metaField, sees that a new time series swaps them, and does as docs/compatibility.md
+A fleet keeps {lng, lat} in its metaField, sees that a new time series swaps them, and does as docs/reference/compatibility.md
 says: it drops the collection, and makes it again with `keepMetaOrder`. A second one is made again as an ordinary
 collection. There is no fault. In both, the next batch that another router takes is still stored as {lat, lng}, for
 good. So neither a search by place nor an equality finds those acknowledged documents.

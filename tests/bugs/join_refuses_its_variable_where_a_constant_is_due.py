@@ -3,7 +3,7 @@
 The first adds an order's own extra lines to the joined ones: `{$unionWith: {pipeline: [{$documents: "$$extras"}]}}`. It fails with 5858203, and the second with 5787902.
 MongoDB 8.3 answers both. So does Waybill, if the variable is the command's.
 
-Promise broken: P84 and P86 (docs/query-language.md), that pipelines give MongoDB's results, and that whatever is missing gets error 238.
+Promise broken: P84 and P86 (docs/reference/query-language.md), that pipelines give MongoDB's results, and that whatever is missing gets error 238.
 
 Cause: `Lookup::parse` in crates/document/src/pipeline/lookup.rs checks the pipeline before any document comes, with `"$_id"` in place of each variable
 (`write_reference` in variables.rs). Those stages evaluate that as they are parsed."""

@@ -1,7 +1,7 @@
 """A user with readWrite on one database sends retryable `findAndModify` commands that each return the same large document, each in a session
 of its own. Then it deposes the primary by renaming one empty collection over another.
 
-That is against docs/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
+That is against docs/reference/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
 
 Cause: a session's row holds its last receipt, and so that document. A rename has the target's group list its sessions, and one turn read up to 2,000
 such rows, whatever their size (`sessions_from` in crates/shard/src/live_sessions.rs)."""

@@ -3,7 +3,7 @@
 The whole cluster shares those cores, so no backup is better off.
 The transaction is that of large_transaction_deposes_its_primary, in a group of three.
 
-Promise broken: P38, that large requests depose no primary (docs/guarantees.md); a variation of that fixed bug.
+Promise broken: P38, that large requests depose no primary (docs/reference/guarantees.md); a variation of that fixed bug.
 
 Cause: where the kernel shares processors out by session, a node's thread gets a fiftieth of one. A turn then outlasts the five seconds for which the watchdog
 repeats heartbeats (server/src/node/pulse.rs), or the watchdog waits for links that a starved thread holds (`lock_links` in watchdog.rs).

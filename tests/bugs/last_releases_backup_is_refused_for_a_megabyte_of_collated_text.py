@@ -4,7 +4,7 @@ A customs declaration has 1 MB of Hungarian text, under one index with the colla
 This build refuses to restore that backup, and has no option to leave out the index or the document. After an upgrade in place every new backup fails
 in the same way, though `validate` calls the collection valid. With eight such indexes, 300 kB is enough.
 
-Promises: P124, "Older releases' backups restore too" (docs/backups.md). CHANGELOG.md warns only of "over about 1.8 MB".
+Promises: P124, "Older releases' backups restore too" (docs/operate/backups.md). CHANGELOG.md warns only of "over about 1.8 MB".
 Under one index the limit is 0.7 to 0.9 MB, for hu, sv, cs, da, ru, ja, th and vi alike.
 
 Cause: letters that may begin a contraction are now charged for, and a restored document gets the same budget as a new one. `Rules::admit` in

@@ -5,7 +5,7 @@ operator vouches for the survivors. g2, which has no part in the collection and 
 agree that the range is g0's, so g0 takes writes to it. Once g2 is back, the catalog adopts the move, and g0 sweeps those writes away.
 With DOWN=g1 it is the recipient that is late.
 
-Promise: an acknowledged write is never rolled back (docs/guarantees.md). Vouching excuses only the writes that the old disk lacks.
+Promise: an acknowledged write is never rolled back (docs/reference/guarantees.md). Vouching excuses only the writes that the old disk lacks.
 
 Cause: `reconcile_catalog` (router/src/ddl/vouching/catalog.rs) adopts nothing until every group has answered, but `reconcile_group`
 does not wait for it, and opens g0 under the old entry. `forgotten_departures` (shard/src/data/departures.rs) then deletes the range.

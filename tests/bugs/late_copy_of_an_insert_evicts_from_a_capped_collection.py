@@ -4,8 +4,8 @@ A log of 100 entries is well within its cap, and its last insert has been acknow
 nothing goes until the next insert. A delayed copy of that last retryable insert arrives. It is answered from its receipt, and evicts most entries.
 In the control no copy arrives. The next real insert would evict the same entries, unless the cap were raised first.
 
-Promise broken: P32 (docs/guarantees.md), that a statement is applied once, however often it is sent and however late a copy comes.
-docs/compatibility.md adds that an insert which does not take effect removes nothing.
+Promise broken: P32 (docs/reference/guarantees.md), that a statement is applied once, however often it is sent and however late a copy comes.
+docs/reference/compatibility.md adds that an insert which does not take effect removes nothing.
 
 Cause: `run_alone` in crates/shard/src/serve/write.rs sets `must_trim` for every replayed insert, in case an earlier primary had not finished
 making its room. The receipt does not say whether that was so."""

@@ -5,7 +5,7 @@ upgrade, or a restore into this build, documents are still deleted. The control 
 
 WAYBILL_OLD names the old build, which then leaves the copy. Without it the copy is made by `createIndexes`, as a restore makes it.
 
-Promises broken: P77, and docs/indexes.md, that a copy named `NAME.conversion` which 0.3.0 left expires nothing.
+Promises broken: P77, and docs/develop/indexes.md, that a copy named `NAME.conversion` which 0.3.0 left expires nothing.
 
 Cause: `is_stray_spare` in crates/document/src/index/spec.rs knows a copy that is not unique only by the default name."""
 from _cluster import Cluster, require, run

@@ -5,7 +5,7 @@ The view keeps the cases that are listed in another collection. One that matches
 no documents, and a wrong one passes the limit on work. Seven questions give each character. The case needs only some field that can be made
 costly to test: here an array of 1,000 numbers, against 8,000 comparisons. A point that a line crosses 20,000 times does as well.
 
-Promise broken: P135, and docs/security.md: "a view can show a user some documents or some fields". It admits only timing and order.
+Promise broken: P135, and docs/operate/security.md: "a view can show a user some documents or some fields". It admits only timing and order.
 
 Cause: `add_filter` in crates/document/src/pipeline/reorder.rs holds a clause back only if `Condition::may_fail`, in filter/mod.rs. That is
 false for comparisons and places, though any condition can use up the budget."""

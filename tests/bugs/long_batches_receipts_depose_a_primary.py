@@ -1,7 +1,7 @@
 """A user with readWrite on one database deposes primaries, the catalog's too, with commands of 200 bytes. It first sends a few retryable batches
 of 100,000 deletes to a missing collection, each in a session of its own, and then repeats their first statements on many connections.
 
-That is against docs/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
+That is against docs/reference/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
 
 Cause: those sessions do not all fit in the cache, so each request reads all of its session's receipts again (`Session::load` in
 crates/shard/src/sessions.rs). That is not counted as effort, so the primary serves dozens of them before it sees to its backups."""

@@ -2,7 +2,7 @@
 
 It is given back at a restart. The further compactions fall behind, the more it is.
 
-Promise broken: docs/deploying.md sizes a member at "`cache_mib` and 0.5 GiB".
+Promise broken: docs/operate/deploying.md sizes a member at "`cache_mib` and 0.5 GiB".
 Cause: RocksDB's index of a file repeats such keys whole. A compaction holds the top-level index of every level-0 file that it reads,
 and crates/rocks/src/long_keys.cc is not asked about files that are merged within level 0.
 """

@@ -8,7 +8,7 @@ It passes the limit on work. But the primary falls silent for over an election's
 Any reader can send it. It takes about two seconds of the primary's processor. The same list, sorted, deposes nobody.
 On a busy machine 300,000 ObjectIds can do it, even in the filter of a plain `find` or `updateOne`.
 
-Promise broken: P38 (docs/guarantees.md), that large requests depose no primary.
+Promise broken: P38 (docs/reference/guarantees.md), that large requests depose no primary.
 
 Cause: a later `$match` goes to the group as `Yield::Partial`, and one page parses those stages twice without a break: in `Yield::needs`
 (crates/protocol), for `Search::new`, and again in `page` (crates/shard/src/serve/read.rs). Each parse sorts the list, on a budget of its own,

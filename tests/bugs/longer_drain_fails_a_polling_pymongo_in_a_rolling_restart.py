@@ -3,7 +3,7 @@
 Drivers poll with `serverMonitoringMode=poll`, and by default on AWS Lambda and the like. This one names both routers. It goes on choosing the second until that closes,
 and then `runCommand` fails with 91, "this router is stopping". The other driver is idle, and has its default settings.
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md). The known issues name only Node's driver.
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md). The known issues name only Node's driver.
 
 Cause: since d553f02b, a driver that streams holds a drain for 13 s. So one that polls within the first three seconds times the first router twice, at `SLOW_HELLO`
 (crates/wire/src/leaving.rs) each time, and averages 180 ms. That router is back before the next poll, which leaves 145 ms. The second router's one slow timing makes

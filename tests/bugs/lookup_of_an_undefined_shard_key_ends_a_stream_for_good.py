@@ -3,7 +3,7 @@
 Old drivers and the old shell stored that value, so migrated data may have it. The collection accepts the document, and the update.
 The stream then fails with error 2, and does so again from its last token, so its consumer gets no later event. Streams of the database and the cluster look it up alike.
 
-Promise broken: P94 and P96 (docs/change-streams.md), that a stream gives each committed change, and that `updateLookup` adds the document or `null`.
+Promise broken: P94 and P96 (docs/develop/change-streams.md), that a stream gives each committed change, and that `updateLookup` adds the document or `null`.
 
 Cause: `look_up` in crates/router/src/read/watch/lookup/single.rs makes `{$eq: value}` of each field of `documentKey`, and no filter may compare with `undefined`."""
 import os

@@ -3,7 +3,7 @@
 After g1's loss, an application makes the crate 11 again and deletes it. Other writes then outgrow `retentionMiB`, so the deletion is no
 longer on record. The restore inserts the backup's crate 11, and exits 1. It should refuse before it changes anything.
 
-Promise broken (docs/backups.md): "It was deleted after the loss was accepted: it stays deleted."
+Promise broken (docs/operate/backups.md): "It was deleted after the loss was accepted: it stays deleted."
 
 Cause: `Repair` in crates/backup/src/backup/lost_group/mod.rs asked whether the deletions were all on record only after its inserts.
 

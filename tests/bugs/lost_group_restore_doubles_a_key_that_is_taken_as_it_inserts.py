@@ -3,7 +3,7 @@
 A capped collection has an index with `prepareUnique`, and its group is lost. The restore finds the key free, and its insert is held up on a slow link.
 An application then takes the key. The restore exits 0, and two documents have it.
 
-Promise broken: P110 (docs/backups.md): a document whose key another has taken "is named and left out, and the command exits 1".
+Promise broken: P110 (docs/operate/backups.md): a document whose key another has taken "is named and left out, and the command exits 1".
 
 Cause: `Insertion::run` in crates/backup/src/backup/lost_group/insertion.rs looks for a rival, and then inserts with `allowTwins`, which checks no prepared key.
 A capped collection's document needs that option to keep its position, and so do the backup's own twins and duplicates.

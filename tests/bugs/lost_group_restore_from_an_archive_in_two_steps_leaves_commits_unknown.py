@@ -3,7 +3,7 @@
 A transaction writes a shipment and its invoice in each of two groups. g1 is lost. The operator puts the urgent shipments back first, with `--collection`, and then
 everything, from the same time. Both exit 0, and all four writes are there. The status, which was `committed` even after the loss, stays `OutcomeUnknown`.
 
-Promises: P4 and P108; the backup's own commits are unknown only "while `--collection` ... leaves some of its documents out" (docs/backups.md).
+Promises: P4 and P108; the backup's own commits are unknown only "while `--collection` ... leaves some of its documents out" (docs/operate/backups.md).
 
 Cause: `confirm_repaired` in crates/backup/src/backup/outcomes.rs takes back only the marks that bear this backup's `name`, which is its manifest's sum. An archive
 folds only the chosen collections, so the two runs have different manifests.

@@ -3,7 +3,7 @@
 Before the backup, a transaction writes a shipment and its invoice, both in g1. The cluster is restored from that backup, and loses g1 before another is taken.
 The operator puts back only the shipments. The invoice is still gone, and the status is `committed`.
 
-Promise: P108; the backup's own commits are `OutcomeUnknown` "while `--collection`, or a second lost group, leaves some of its documents out" (docs/backups.md).
+Promise: P108; the backup's own commits are `OutcomeUnknown` "while `--collection`, or a second lost group, leaves some of its documents out" (docs/operate/backups.md).
 
 Cause: `Repair::run` in crates/backup/src/backup/lost_group/mod.rs finds `leaves_some`, and whether all has been repaired, by identities alone. A restored
 collection has a new one, though `source_of` still finds it by its name.

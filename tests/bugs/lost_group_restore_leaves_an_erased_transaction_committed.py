@@ -3,7 +3,7 @@
 After the backup, a transaction writes only to g1. That group is lost, and the runbook is followed. The restore exits 0. The router that ran the transaction
 goes on saying `committed`. A transaction that also wrote to g0 is unknown on both, as promised.
 
-Promises broken: docs/guarantees.md: "Once the group's ranges are restored, an earlier commit that the backup lacks has the status `OutcomeUnknown`"; docs/backups.md,
+Promises broken: docs/reference/guarantees.md: "Once the group's ranges are restored, an earlier commit that the backup lacks has the status `OutcomeUnknown`"; docs/operate/backups.md,
 "every one that committed between the backup and the loss"; and P27, one answer on any router.
 
 Cause: `mark_outcomes` in crates/router/src/admin/outcomes.rs marks only what the surviving ledgers list. A commit that only the lost group had gets no mark,

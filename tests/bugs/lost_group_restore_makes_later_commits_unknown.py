@@ -4,7 +4,7 @@ WAYBILL_OLD names a build of 0.3.0. A session makes plain inserts through its ro
 same pooled session then commits transfers in the healthy group, and each is `committed`. The operator restores the lost ranges. The transfers are all
 still there, but their status is now `OutcomeUnknown`, for good.
 
-Promises broken: P4 and P27, that a status settles once; and docs/backups.md, which makes unknown only those "between the backup and the loss".
+Promises broken: P4 and P27, that a status settles once; and docs/operate/backups.md, which makes unknown only those "between the backup and the loss".
 
 Cause: `transactions_before_loss` in crates/router/src/replays/erasure.rs asks `may_precede_loss`, which is also true of the 1,024 numbers that a dead
 router had reserved for retryable writes. Transactions are let run under those numbers after the loss (`may_be_transaction_before_loss`)."""

@@ -3,7 +3,7 @@
 Before the backup, a transaction writes a shipment and its invoice, both in g1. That group is lost, the routers restart, and the status is `OutcomeUnknown`. The operator
 puts back only the shipments. The invoice is still gone, but the status is now `committed`. Release e52a04ea left it unknown.
 
-Promise broken: `committed` means that all of a transaction's writes are there (docs/guarantees.md, P108), also after `--lost-group`.
+Promise broken: `committed` means that all of a transaction's writes are there (docs/reference/guarantees.md, P108), also after `--lost-group`.
 
 Cause: `mark_partial_outcomes` in crates/backup/src/backup/outcomes.rs stores all of the backup's certain outcomes as certain, before anything is
 inserted and whatever has been chosen."""

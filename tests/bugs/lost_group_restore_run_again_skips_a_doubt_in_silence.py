@@ -3,7 +3,7 @@
 The first run refuses a pallet, since a newer one has taken its unique key, and the manual says to resolve that and run it again. The operator does. Meanwhile an application has
 used the pallet's `_id` in another warehouse. The second run exits 0, which says that the pallet is back. It is not, and no later run tries again.
 
-Promise broken: docs/backups.md: "Each document in doubt is named and left out, and the command exits 1".
+Promise broken: docs/operate/backups.md: "Each document in doubt is named and left out, and the command exits 1".
 
 Cause: `put_back` in crates/backup/src/backup/lost_group/mod.rs drops `InDoubt` and leaves the naming to `name_doubts`, which the first run's mark `named_BACKUP` turns off."""
 import contextlib

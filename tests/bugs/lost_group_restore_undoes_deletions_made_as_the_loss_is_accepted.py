@@ -3,7 +3,7 @@
 Applications keep running while g1 is lost and formed again. Each writes a pallet afresh, and then deletes it. The successor serves them before `addShard` has turned recording on.
 The restore exits 0 with no warning, and pallets whose deletion was acknowledged by disks that are all still well are back.
 
-Promises broken: P1; and docs/backups.md: "It was deleted after the loss was accepted: it stays deleted". Routers take no answer from a successor until then.
+Promises broken: P1; and docs/operate/backups.md: "It was deleted after the loss was accepted: it stays deleted". Routers take no answer from a successor until then.
 
 Cause: `add_shard` in crates/wire/src/commands/sharding.rs calls `keep_deletions` only after `add_group_again` has let the successor serve. The note's time is later still,
 so `Deletions::cover` finds nothing missing."""

@@ -5,7 +5,7 @@ the other two members say that they wait for "an operator to vouch for its disk"
 `--new-group`, is refused too: "a replacement joins a group; leave out --new-group", which is the wrong advice. Nothing suggests taking
 `--replaces` away, and `waybill cluster` cannot do that.
 
-Promise: docs/repair.md on `--replaces`; step 5 of WaybillGroupHasNoPrimary (docs/operating.md); after three lost disks, vouching for
+Promise: docs/operate/repair.md on `--replaces`; step 5 of WaybillGroupHasNoPrimary (docs/operate/runbooks.md); after three lost disks, vouching for
 any member brings the group back (CHANGELOG.md).
 
 Cause: on an empty disk, a node with `--replaces` is an applicant (`recall_membership` in replica/src/membership.rs) until some peer

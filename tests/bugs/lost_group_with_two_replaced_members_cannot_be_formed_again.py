@@ -1,10 +1,10 @@
 """A lost group cannot be formed again if two of its members have been replaced, and the lists in `--members` are still old. Nothing says that the lists are the trouble.
 
-Members 2 and 3 are replaced in turn, as docs/repair.md says: each new node gets "the old node's flags, with its own address in the old one's place". Member 1 is on every list.
+Members 2 and 3 are replaced in turn, as docs/operate/repair.md says: each new node gets "the old node's flags, with its own address in the old one's place". Member 1 is on every list.
 All three disks are then lost, and the runbook's `--new-group` is added to each node's usual flags. Each replacement waits for "an answer from" the other, which is running.
 Without `--new-group` both wait for "a primary to accept it as a member", and vouching for member 1 is refused.
 
-Promises: docs/repair.md, that "a process that starts with an old list needs just one of its addresses to be a running member still"; the runbook for three lost disks (docs/operating.md).
+Promises: docs/operate/repair.md, that "a process that starts with an old list needs just one of its addresses to be a running member still"; the runbook for three lost disks (docs/operate/runbooks.md).
 It is a variation of replacement_is_told_to_add_the_flag_that_it_has, and no regression: 0.3.0 cannot form a group again with any replacement.
 
 Cause: neither replacement has the other's address, and with the membership lost, member 1 does not pass them on. The gate needs a message from every peer,

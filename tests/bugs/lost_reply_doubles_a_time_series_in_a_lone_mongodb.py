@@ -2,7 +2,7 @@
 
 A proxy closes the connection once, after the server has had an `insert`. The import sends it again, and says that it has imported 100 documents. There are 200.
 
-Promise: P116, "It inserts each document once". The tools "also work against MongoDB itself" (docs/import-export.md).
+Promise: P116, "It inserts each document once". The tools "also work against MongoDB itself" (docs/start/import-export.md).
 
 Cause: `Client::write` in crates/backup/src/client.rs repeats an unanswered write even if `has_retryable_writes` is false. In MongoDB a time series has no unique `_id`
 to refuse the repeat, and `Load::finish` in exchange/load.rs fails only if the count is too low.

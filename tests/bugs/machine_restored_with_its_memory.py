@@ -1,7 +1,7 @@
 """A machine is put back to a snapshot of its disk and its memory, while the primary is down and the third member lags. Its member votes
 at once, and acknowledged writes are lost.
 
-This is a limit (docs/guarantees.md): here the machine's uptime runs on, as under a hypervisor that advances it at a restore.
+This is a limit (docs/reference/guarantees.md): here the machine's uptime runs on, as under a hypervisor that advances it at a restore.
 Nothing in such a machine differs from one whose process was down. machine_restored_with_its_memory_and_its_uptime has the usual restore.
 A laggard that had heard of the writes would refuse its vote. This one was down, and heard nothing.
 

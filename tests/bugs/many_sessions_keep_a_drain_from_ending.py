@@ -1,5 +1,5 @@
 """A busy group with many live sessions and many collections is never removed while its primary is lost every few seconds, though it holds
-hardly any data. Without those sessions the same removal ends. By docs/reshaping.md a move survives any process's death, and finishes.
+hardly any data. Without those sessions the same removal ends. By docs/operate/reshaping.md a move survives any process's death, and finishes.
 
 Cause: a move goes through all its donor's live sessions before it hands over (`pack_sessions` in crates/shard/src/moves/export.rs).
 Its place in the documents is stored, but its place in the sessions is not, so each new primary or router begins them again. A drain

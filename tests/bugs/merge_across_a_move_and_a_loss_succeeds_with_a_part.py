@@ -3,7 +3,7 @@
 A slow pipeline has merged the first 1,000 of its 2,000 results into g0. Their range moves to g1, which loses its disks. The loss is accepted, the other 1,000 are written to its
 empty successor, and the command is acknowledged. In the control the range is in g1 from the start, and the command fails with `OutcomeUnknown`.
 
-Promise broken: docs/guarantees.md, that a `$merge` whose writes go with a lost group while it runs fails; P1.
+Promise broken: docs/reference/guarantees.md, that a `$merge` whose writes go with a lost group while it runs fails; P1.
 
 Cause: `WrittenGroups` in crates/router/src/operation/written.rs lists the groups that writes were sent to, and not those that have come to own them."""
 import contextlib

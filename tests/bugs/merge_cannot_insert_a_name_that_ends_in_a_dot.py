@@ -3,7 +3,7 @@
 Such names come from the headers of imported tables. The document matches nothing, so it is only to be inserted, and MongoDB 8.3 inserts it.
 Here the command fails with error 56, and all later batches of results are left out. So it does for an empty name, and for `a` beside `a.b` (40).
 
-Promise broken: P84 (docs/query-language.md), that pipelines give MongoDB's results. No difference is listed.
+Promise broken: P84 (docs/reference/query-language.md), that pipelines give MongoDB's results. No difference is listed.
 
 Cause: `Merge::update` in crates/document/src/pipeline/destination.rs makes `{$set: result}` of each result. `execute_metered` in
 crates/shard/src/serve/statement.rs parses that, taking its names for paths, before it knows whether anything matches."""

@@ -2,7 +2,7 @@
 
 A job merges 10,000 results on 0.3.0 (WAYBILL_OLD). After the upgrade it is given five times as long as it took, and times out. The control finalises first.
 
-Promises broken: P122, and docs/upgrading.md ("Run for as long as you like").
+Promises broken: P122, and docs/operate/upgrading.md ("Run for as long as you like").
 
 Cause: until the gate opens, `merge_one_by_one` in crates/router/src/ddl/merge.rs waits for one or two replicated writes for each result."""
 import time

@@ -3,7 +3,7 @@
 `totals` got a unique index on `warehouse` through router 0, however long ago. The catalog then elects. Through router 1 an upsert by `warehouse`
 and a `$merge` by `_id` are served, but a `$merge` with `on: "warehouse"` is not. In the control the catalog does not elect.
 
-Promises broken: P5 (brief.md) and P40 (docs/guarantees.md), that the catalog's election delays no request for other groups' data.
+Promises broken: P5 (brief.md) and P40 (docs/reference/guarantees.md), that the catalog's election delays no request for other groups' data.
 "What waits for another group" does not list this wait.
 
 Cause: `finish_build` in crates/router/src/ddl/indexes.rs marks the index built in the catalog alone, so the groups' copies of the entry say

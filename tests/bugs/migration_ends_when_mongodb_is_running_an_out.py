@@ -4,7 +4,7 @@ It lists them when it starts, every 30 s, and after any drop or rename. Here a r
 The migration ends with "cannot carry shop.tmp.agg_out...: BSON field 'create.temp' is an unknown or repeated field". It cannot be started again until the report
 has finished, and `--check` tells the operator to exclude a name that is different each time. If a long report outlasts the oplog, the whole copy must begin again.
 
-Promise: P119. It copies "while it serves", and "a collection that is ... replaced by `$out` is copied again" (docs/migrating.md).
+Promise: P119. It copies "while it serves", and "a collection that is ... replaced by `$out` is copied again" (docs/start/migrating.md).
 
 Cause: `Selection::includes` in crates/backup/src/migrate/survey.rs takes MongoDB's temporary collection for one to carry, with its option `temp: true`.
 

@@ -2,7 +2,7 @@
 
 It says "Cannot carry the index ...: Index already exists with a different name", and copies nothing. `restore` and `import` keep the same index.
 
-Promise: P119, that indexes are carried; only a time series "from or to MongoDB" is excepted (docs/migrating.md).
+Promise: P119, that indexes are carried; only a time series "from or to MongoDB" is excepted (docs/start/migrating.md).
 
 Cause: a new time series begins with that index. `rehearse` in crates/backup/src/migrate/survey.rs and `align_one` in schema.rs do not drop it first,
 as `drop_unlisted_indexes` does for an import.

@@ -2,7 +2,7 @@
 
 An application keeps its results in `tmp.agg_out.monthly`, an ordinary collection. The cut-over says that the migration is done, and the target lacks it.
 
-Promises: P119 and P120, that `--cut-over` exits 0 only with equal bytes. Neither docs/migrating.md nor the command's own "Not carried" names it.
+Promises: P119 and P120, that `--cut-over` exits 0 only with equal bytes. Neither docs/start/migrating.md nor the command's own "Not carried" names it.
 
 Cause: `Selection::includes` in crates/backup/src/migrate/survey.rs goes by the prefix alone. The archive's `is_named_by_out` also asks for an ObjectId after it.
 

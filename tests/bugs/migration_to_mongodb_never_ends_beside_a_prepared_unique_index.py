@@ -2,7 +2,7 @@
 
 That is the state for which `prepareUnique` exists. Every cut-over exits 1 with "the target refuses 1 documents ... E11000".
 
-Promise: P119, that documents and indexes are carried either way, and that `--check` lists what cannot be (docs/migrating.md).
+Promise: P119, that documents and indexes are carried either way, and that `--check` lists what cannot be (docs/start/migrating.md).
 
 Cause: `align_one` in crates/backup/src/migrate/schema.rs makes the index with `prepareUnique` before the copy, so each old duplicate is a new one to the target.
 Into Waybill the copy's inserts are excused from that rule. It could be set at the cut-over, as expiry is.

@@ -1,6 +1,6 @@
 """`migrate --drop` discards the zones that the target's collection has, and stores its documents outside their region, with exit 0 and no warning.
 
-The source is a MongoDB replica set, which has no zones. The operator gives the target's collection its zones first, as docs/key-zones.md says to do "before you load
+The source is a MongoDB replica set, which has no zones. The operator gives the target's collection its zones first, as docs/operate/key-zones.md says to do "before you load
 any data". `migrate` then says "the target has it already; --drop replaces it". With `--drop` the zones go, and the parcels of both regions end in one group.
 
 Promise: P68, that zoned ranges stay in their zone's groups. `restore --drop` keeps a collection's own zones, and `import --drop` refuses it.

@@ -1,7 +1,7 @@
 """Two plain inserts give one `_id` to documents with different shard keys. Reads and writes by that `_id` keep meeting the same one
 until a range moves, and then meet the other: a session that has just read its own write no longer sees it.
 
-Sharded MongoDB allows both inserts too. But it is against "Moving a range changes no answer" in docs/guarantees.md.
+Sharded MongoDB allows both inserts too. But it is against "Moving a range changes no answer" in docs/reference/guarantees.md.
 
 Cause: among twins, the first is the one in the lowest group, or in one group the one that was there first (crates/shard/src/twins.rs),
 and a move changes both."""

@@ -5,7 +5,7 @@ and the group grows to five and acknowledges 50 writes. Members 1 and 2 then reb
 other three are silent, member 3's old machine is switched on, and the routers restart. Nobody vouches now. A read misses all 50 writes, and a write
 is acknowledged that is gone once the sound members are back. The control leaves out only the early vouching.
 
-Promises broken: P50 (docs/repair.md: "routers follow none of them"), P52, P1 and P25.
+Promises broken: P50 (docs/operate/repair.md: "routers follow none of them"), P52, P1 and P25.
 
 Cause: crates/router/src/routing/directory.rs notes the catalog's membership version with term 0. `Vintage::is_outdated_by` excuses a node whose term
 `was_vouched_since` that one, which is true of every term after the group's first vouching."""

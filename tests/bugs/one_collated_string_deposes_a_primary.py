@@ -3,7 +3,7 @@
 The string is 16,000,000 times "D", a letter that may begin a contraction. Czech "C" and Danish "A" are much the same. Its sort key takes up to four
 seconds of the primary's thread, where a whole budget is meant to take a quarter of one. Every such insert causes another election.
 
-Promise broken: P38 (docs/guarantees.md), that a large request deposes no primary.
+Promise broken: P38 (docs/reference/guarantees.md), that a large request deposes no primary.
 
 Cause: `work_for` in crates/document/src/collation/icu.rs charges 16 for any ASCII byte, whatever the locale and strength. So the largest string fits
 the budget, and goes to the library in one call that nothing can interrupt, at about 200 ns a byte."""

@@ -4,7 +4,7 @@ Fifty writes are acknowledged while one member is down. The other two disks fail
 disks is then made to work again, with a flipped bit in an *earlier* entry, which the group has. All fifty writes are whole in its log. But
 `given-up --all` prints nothing of such a disk. Started on it, the member sets nothing aside, WaybillWritesGivenUp never fires, and the log is gone.
 
-Promise: "A member that returns with such writes never discards them: it sets them aside, and raises an alert" (docs/guarantees.md).
+Promise: "A member that returns with such writes never discards them: it sets them aside, and raises an alert" (docs/reference/guarantees.md).
 
 Cause: recovery discards a damaged log whole (`Found::Damaged` in storage/src/log/recovery.rs), before the member can know of any vouching.
 `set_aside_if_given_up` then finds no parting of histories.

@@ -3,7 +3,7 @@
 The group serves nothing until someone starts them again. A clock that gains over a thousandth should do the same in time, since a floor never falls.
 It needs root, for a time namespace. 0.4.0 goes on serving.
 
-Promise: "Clocks may be wrong and may jump", and a group serves while two of its three members are well and in touch (docs/guarantees.md).
+Promise: "Clocks may be wrong and may jump", and a group serves while two of its three members are well and in touch (docs/reference/guarantees.md).
 
 Cause: `UptimeWatch::meet` (crates/server/src/net/lost_time.rs) believes any one peer's floor, which is timed by that peer's own clock. A peer that
 finds that all the others have lost the same time is more likely wrong itself.

@@ -3,7 +3,7 @@
 The document is a tariff with 150,000 decimal prices. Comparing them with a double, which is all that a JavaScript client's number can be,
 passes the limit on work (146). So does `$pull` by such a condition. MongoDB 8.3 answers both.
 
-Promise broken: P130 (docs/limits.md), that ordinary filters and updates work on the largest documents, and that what is refused multiplies two large things.
+Promise broken: P130 (docs/reference/limits.md), that ordinary filters and updates work on the largest documents, and that what is refused multiplies two large things.
 
 Cause: each comparison of a decimal with a double pays for the double's exact digits (`charge_exact` in crates/document/src/value/decimal.rs),
 though the filter has only the one double."""

@@ -2,7 +2,7 @@
 of its own, and then a small write in each session to another group. A move from that group to the first then deposes the first's primary,
 or fills its memory.
 
-That is against docs/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
+That is against docs/reference/guarantees.md, 5: "Work on a primary is done in slices, so that large requests do not depose it."
 
 Cause: the recipient read every session that a parcel named, with its receipts, and stored it again, in one turn
 (`store_parcel` in crates/shard/src/moves/import.rs)."""

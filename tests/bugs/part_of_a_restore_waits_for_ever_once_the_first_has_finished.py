@@ -4,7 +4,7 @@ A part whose connection or terminal is lost as it ends is run again, as the manu
 the restore. The second then prints "Waiting for part 1/2 to create the collections", and never ends. An operator who takes the hint,
 and runs part 1 again, restores a second time: with `--drop` that erases all that applications have written since.
 
-Promise: of the machines that share a restore, "any may be run again" (docs/backups.md).
+Promise: of the machines that share a restore, "any may be run again" (docs/operate/backups.md).
 
 Cause: `Restore::help` (backup/src/backup/restore.rs) loops until the staging database shows a run, with no limit, and cannot tell a
 restore that has ended from one that has not begun.

@@ -3,7 +3,7 @@
 An upgrade may restart its processes in any order, so the operator's tool can be newer than a router. A transaction writes a pallet, and a backup is taken. One other collection
 is restored from it. The transaction is whole, but its status goes from `committed` to `OutcomeUnknown`, and stays so after the upgrade.
 
-Promises: P27, that a status never changes, and P108: only a commit "which the backup lacks becomes unknown" (docs/backups.md).
+Promises: P27, that a status never changes, and P108: only a commit "which the backup lacks becomes unknown" (docs/operate/backups.md).
 
 Cause: since f3d8df92, a partial restore sends the backup's commits with `certain: false` and `spared: true` (crates/backup/src/backup/outcomes.rs).
 A router of 0.3.0 does not know `spared`, so its `markErasedOutcomes` finds none of them in the backup.

@@ -4,7 +4,7 @@ Part 2/2 is paused while it loads. The operator runs that part on another machin
 goes on: its inserts make `waybill_unfinished_restore` again, and it exits 0. From then on every backup is refused, with the advice to finish the restore.
 To do so, with the same `--drop`, would erase all that has been written since.
 
-Promises: P106, P104; "While that database exists, the restore is unfinished" (docs/backups.md).
+Promises: P106, P104; "While that database exists, the restore is unfinished" (docs/operate/backups.md).
 
 Cause: `Restore::help` in crates/backup/src/backup/restore.rs never looks for its run's marker again. When its permit is revoked it takes another, and both its
 inserts and `LoadProgress::note` make their collections.

@@ -3,7 +3,7 @@
 That is a manifest of 20,000 lines of 100 bytes. The refusal comes after about 10 ms of real work, and meets every query that scans the collection.
 Swedish, Chinese and all but ten other locales do the same. 0.3.0 answers, also beside 14 MB. With CONTROL=1 the locale is English.
 
-Promise broken: P130, and docs/limits.md: "Ordinary filters, updates and patterns work on the largest documents", with "about a second more for collated text".
+Promise broken: P130, and docs/reference/limits.md: "Ordinary filters, updates and patterns work on the largest documents", with "about a second more for collated text".
 It is `collated_in_fails_on_one_large_document` again, in another locale.
 
 Cause: since b9eef011, `compare` in crates/document/src/collation/icu.rs charges the budget `CONTRACTION_WORK` for every byte of both strings. `first_unlike_letter`

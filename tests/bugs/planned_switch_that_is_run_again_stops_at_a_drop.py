@@ -1,7 +1,7 @@
 """`standby promote --planned` is killed just after it has stopped the source. The backlog has an ordinary drop, and writes after it. Run again, it
 takes the drop for the emptying of the source, and refuses to drain those writes.
 
-Promise broken: docs/standby.md's, that a planned switch loses nothing.
+Promise broken: docs/operate/standby.md's, that a planned switch loses nothing.
 
 Cause: crates/backup/src/backup/standby/promote.rs could not tell its own earlier stop from another standby's."""
 import subprocess

@@ -2,7 +2,7 @@
 that it is following, and refuses every change to collections, indexes and users with `UserWritesBlocked`. Documents can still be written.
 Running `waybill standby follow` against it fails, and mends it.
 
-Promise broken: docs/standby.md's, that a promoted cluster takes writes.
+Promise broken: docs/operate/standby.md's, that a promoted cluster takes writes.
 
 Cause: the groups have the later mode, but crates/router/src/ddl/vouching passes the catalog's on to a group, and never theirs to the catalog."""
 import os

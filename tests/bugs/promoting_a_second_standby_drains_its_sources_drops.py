@@ -1,7 +1,7 @@
 """A source has two standbys, hands over to one, and is emptied. The other keeps its copy. When that one is promoted, it drains the drops from the
 stopped source, is left empty, and says that nothing was lost.
 
-Promise broken: docs/standby.md's, that the other standbys keep what they have.
+Promise broken: docs/operate/standby.md's, that the other standbys keep what they have.
 
 Cause: crates/backup/src/backup/standby/promote.rs took any stopped source for one that its own earlier run had stopped."""
 import subprocess

@@ -4,7 +4,7 @@ One router gets SIGTERM during a pause of a second in the traffic. It closes at 
 milliseconds apart. Those that reach the router are refused, and their drivers repeat them elsewhere. But one that is sent as it exits loses its connection, and no driver repeats that.
 The window was from 4 to over 200 ms on a busy machine, so the script has many applications, and tries several restarts.
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md). None of that page's exceptions applies.
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md). None of that page's exceptions applies.
 
 Cause: since 63e7987c, `Monitor::is_any_left_behind` (crates/wire/src/leaving.rs) does not wait for a driver that streams, as it "sees the exit". It sees it only afterwards,
 and is told nothing before, since a closed router answers no `hello`.

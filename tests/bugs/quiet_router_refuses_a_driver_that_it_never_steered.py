@@ -1,10 +1,10 @@
 """A rolling restart gives errors to a quiet application that names both routers, with its driver's default settings.
 
-One router gets SIGTERM, as in docs/repair.md. Node's application is idle for a little over a second, and then sends `updateMany`, `createIndex` and a `$merge`. The last two
+One router gets SIGTERM, as in docs/operate/repair.md. Node's application is idle for a little over a second, and then sends `updateMany`, `createIndex` and a `$merge`. The last two
 fail with 91, "this router is stopping", if they go to that router, though the other is well. So does `runCommand`, in PyMongo too. A driver that knows `RetryableError` repeats the first.
 With requests at random times, two a second from four drivers, it took 12 restarts to show.
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md). None of that page's exceptions applies.
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md). None of that page's exceptions applies.
 
 Cause: since 63e7987c, `Drain::run` in crates/server/src/router/drain.rs does not wait for a driver that streams, since "it sees the exit". But the exit no longer follows the
 quiet second at once. `Leaving::Closed` comes first, for 0.2 to 1 s and then as long as `deregister` takes, and refuses new commands. Meanwhile the monitor's waiting `hello` says

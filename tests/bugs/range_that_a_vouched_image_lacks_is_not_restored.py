@@ -3,7 +3,7 @@
 It must fill exactly that range, and leave alone what was written or deleted since: in the range once its loss was accepted, and outside it at any time.
 A retry of a write that the backup holds must not run again, though its receipt was lost with the range.
 
-Promise: such a range is refused until its loss is accepted, and then put back from a backup (docs/operating.md).
+Promise: such a range is refused until its loss is accepted, and then put back from a backup (docs/operate/runbooks.md).
 """
 import contextlib
 

@@ -4,7 +4,7 @@ Each lists 250 indexes, where a collection may have 64, and their names are 16,0
 takes 24 MB as JSON. Without a time limit it is refused with 67, and writes nothing to the file. With one it fails with 50, its last line goes in
 the file whatever the user's share, and each such line begins a new file. The user's own earlier `drop` is then in none.
 
-Promises broken: P141, and docs/security.md: "Refused changes push nothing out. One user's may take a 32nd of each file."
+Promises broken: P141, and docs/operate/security.md: "Refused changes push nothing out. One user's may take a 32nd of each file."
 
 Cause: `UNKNOWN_OUTCOMES` in crates/wire/src/audit/changes.rs has `MaxTimeMSExpired`, which the client can choose, and `admit` in
 crates/server/src/router/audit/attempts.rs lets every such line in. `RECORD_BYTES_MAX` measures the record as BSON, not as it is written."""

@@ -1,6 +1,6 @@
 """A unique index that is refused for lacking the shard key (67) is neither logged as a refusal nor counted, so `WaybillFeatureRefused` stays quiet.
 
-That is the very example in its runbook (docs/operating.md): "mongoose carries on without a unique index that was refused, and then stores duplicates. The router
+That is the very example in its runbook (docs/operate/runbooks.md): "mongoose carries on without a unique index that was refused, and then stores duplicates. The router
 logs `refused a feature`". Any Mongoose schema with `tracking: {unique: true}` on a sharded collection meets it. Only the audit log has a trace.
 
 Such an index is now made, so this asks for `prepareUnique`, which is still refused there."""

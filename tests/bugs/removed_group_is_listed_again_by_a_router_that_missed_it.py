@@ -3,7 +3,7 @@
 While one member of the catalog is down, g1 is added. Router 1 hears of that and is paused, and g1 is removed and stopped. The catalog loses its other two disks,
 and the operator vouches for the survivor. Router 1 goes on, and lists g1 as active, though router 0 saw it removed.
 
-Promise: a forgotten removal "is recorded again, by a router that saw it" (docs/operating.md).
+Promise: a forgotten removal "is recorded again, by a router that saw it" (docs/operate/runbooks.md).
 
 Cause: that was done only within a reconciliation, and only for a group that was listed then (crates/router/src/ddl/vouching/removals.rs).
 

@@ -3,7 +3,7 @@
 `retentionMiB` is 16, "for each group". g1 and g2 each have 10 MiB of changes, all held by the consumer "billing", whose token works. The operator removes both groups.
 Both removals complete with no warning, and the token now gets error 286. Nothing was written meanwhile, and every disk has plenty of room.
 
-Promises broken: P96, that a token works through removed groups; P101, that a named consumer's history lasts. docs/change-streams.md says that the catalog's nodes
+Promises broken: P96, that a token works through removed groups; P101, that a named consumer's history lasts. docs/develop/change-streams.md says that the catalog's nodes
 "keep the history of groups that are removed, and a removal waits for that room". It does not say that all removed groups share one group's limit.
 
 Cause: `note_adopted` in crates/shard/src/data/changes/history.rs counts every removed group's rows against the catalog's own limit, and `trim` then lets go of held ones."""

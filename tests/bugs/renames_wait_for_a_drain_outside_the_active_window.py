@@ -1,6 +1,6 @@
 """A group is being removed, and the balancer's `activeWindow` is closed. A collection there can soon not be renamed until the window opens.
 
-Promise broken: the window only says when the balancer may begin moves and splits (docs/reshaping.md).
+Promise broken: the window only says when the balancer may begin moves and splits (docs/operate/reshaping.md).
 
 Cause: `drain_of` (crates/router/src/ddl/rename.rs) made renames give way to a drain unless the balancer was stopped, though no move could begin.
 

@@ -3,7 +3,7 @@
 Before the backup, a transaction writes a shipment and its invoice. The cluster is restored from that backup, and its routers are killed and started again.
 It loses its only group. The repair of the shipments exits 0. The invoice is still gone, and the status is `committed`.
 
-Promises: P108 and P27; the backup's own commits are `OutcomeUnknown` while a repair "leaves some of its documents out" (docs/backups.md).
+Promises: P108 and P27; the backup's own commits are `OutcomeUnknown` while a repair "leaves some of its documents out" (docs/operate/backups.md).
 
 Cause: `mark_erased` (crates/router/src/replays/erasure.rs) marked a restored commit only if its number was known to precede the loss. Here only the
 repair itself says so, a moment earlier, and the router had not read that yet.

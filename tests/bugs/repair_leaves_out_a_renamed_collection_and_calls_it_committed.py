@@ -4,7 +4,7 @@ Before the backup, a transaction writes a shipment and its invoice, both in g1. 
 before another backup is taken. The repair warns that the renamed collection is not in the backup, and advises `--collection` for the shipments. That puts them
 back, and exits 0. The invoice is still gone, and the status is `committed`.
 
-Promises: P108 and P27; the backup's own commits are `OutcomeUnknown` while a repair "leaves some of its documents out" (docs/backups.md).
+Promises: P108 and P27; the backup's own commits are `OutcomeUnknown` while a repair "leaves some of its documents out" (docs/operate/backups.md).
 
 Cause: `Repair::run` in crates/backup/src/backup/lost_group/mod.rs counts a loss as the backup's by its collection's identity or name. A restore gives a
 collection a new identity, and the rename gives it a new name.

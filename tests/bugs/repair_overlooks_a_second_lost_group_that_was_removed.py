@@ -2,7 +2,7 @@
 
 A transaction writes to g1 and g2, and a backup is taken. g2 is lost, formed again and removed. Then g1 is lost. `restore --lost-group g1` puts one write back.
 
-Promises: P108, and docs/backups.md: the backup's own transactions are unknown "while `--collection`, or a second lost group, leaves some of its documents out".
+Promises: P108, and docs/operate/backups.md: the backup's own transactions are unknown "while `--collection`, or a second lost group, leaves some of its documents out".
 
 Cause: `find_losses` (crates/backup/src/backup/lost_group/mod.rs) takes the lost groups from `listShards`, which leaves out removed ones. So nothing is marked,
 and `confirm_repaired` runs. copys_restore_calls_a_removed_groups_lost_transaction_committed.py has the same root.

@@ -1,9 +1,9 @@
 """A lost group with a replaced member still cannot be vouched for, if the other members' `--members` have not been brought up to date.
 
-A member is replaced across machines, as docs/repair.md says: "Nothing else has to be told or restarted", and the lists are updated "when convenient". Then all three disks are lost,
+A member is replaced across machines, as docs/operate/repair.md says: "Nothing else has to be told or restarted", and the lists are updated "when convenient". Then all three disks are lost,
 and each node starts empty with its usual flags. The replacement exits, saying "to take its place, add --replaces OLD", which is the very flag that it has. The others wait for the old address.
 
-Promise: docs/repair.md on `--replaces` and old lists; after three lost disks, vouching for any member brings the group back (CHANGELOG.md).
+Promise: docs/operate/repair.md on `--replaces` and old lists; after three lost disks, vouching for any member brings the group back (CHANGELOG.md).
 
 Cause: `stop_applying_if_group_is_lost` (replica/src/membership.rs) lets it go on as if it had no `--replaces`, so `has_strayed` stops it. What would help is to update the peers' `--members`.
 

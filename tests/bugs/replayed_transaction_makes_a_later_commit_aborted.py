@@ -3,7 +3,7 @@
 A session commits transactions 1 and 2. Its router is killed, and the cluster's only group is lost. Late copies of transaction 1's statement and commit
 then arrive; it only read. Nothing more is ever sent under number 2, yet its status is `aborted`. The control leaves out the copies, and it is unknown.
 
-Promise broken (docs/guarantees.md): P4, and that `OutcomeUnknown` is the status of an ID that may have committed only in the lost group.
+Promise broken (docs/reference/guarantees.md): P4, and that `OutcomeUnknown` is the status of an ID that may have committed only in the lost group.
 journal/decisions/routers-as-witnesses.md foresees it, in its last paragraph.
 
 Cause: with a silent witness, `may_precede_loss_of_claim_replicas` (crates/router/src/commit/loss_watermarks.rs) takes every number above

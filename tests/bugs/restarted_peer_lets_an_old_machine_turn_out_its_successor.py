@@ -4,7 +4,7 @@ A new machine has taken a frozen member's name, and has caught up. The primary g
 process and the third member's then restart together. The old one turns the new one out, and then waits for the silent member. So a group
 with two sound members takes no writes until that returns.
 
-Promises: P34, P43, and docs/deploying.md: the old machine "is not heeded, and waits for as long as the new one runs".
+Promises: P34, P43, and docs/operate/deploying.md: the old machine "is not heeded, and waits for as long as the new one runs".
 
 Cause: `ask_if_running` (replica/src/disk_generation.rs) says that a rival has stopped, without asking it, if `active_at` is `None`, as
 it is after a start. A fresh run of the old machine has heard of no contest, so that one answer lets it raise its claim.

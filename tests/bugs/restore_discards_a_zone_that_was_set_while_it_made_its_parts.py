@@ -3,7 +3,7 @@
 Before it loads anything, a restore creates, shards, indexes and spreads a part for every collection of the backup, one after another. The old collection serves
 meanwhile. Here it is given a zone then, and its range is moved there. Neither of the restore's later looks at the zones notices.
 
-Promises: P68; "With `--drop`, a collection that has zone ranges keeps its own" (docs/key-zones.md).
+Promises: P68; "With `--drop`, a collection that has zone ranges keeps its own" (docs/operate/key-zones.md).
 
 Cause: `create_parts` in crates/backup/src/backup/restore/staging.rs makes the parts by the zones that were read before it, but records an `outline` for which it
 reads them again afterwards. So `still_suits` compares the new zones with themselves.

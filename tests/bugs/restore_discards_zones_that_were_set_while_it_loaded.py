@@ -3,7 +3,7 @@
 Loading may take hours, during which the old collection serves. Here it is given a zone meanwhile, and its range is moved there. The restore then renames its own
 copy, which has no zone and lies in another group, over it.
 
-Promises: P68; "With `--drop`, a collection that has zone ranges keeps its own" (docs/key-zones.md).
+Promises: P68; "With `--drop`, a collection that has zone ranges keeps its own" (docs/operate/key-zones.md).
 
 Cause: `Restore::run` in crates/backup/src/backup/restore.rs reads the zones before it loads, and `publish` does not look again, as an import does before its renames.
 Nor does a run that carries on from that stage, however much later.

@@ -3,7 +3,7 @@
 Its collection is closed, so a read should fail with error 117, as it does just before and just after. A report that copies the view with `$out` then would empty
 its own target. The script holds up one of the restore's commands, only so as to be certain of reading at that moment. A restore that is killed there leaves it so.
 
-Promise: P107, and "Reading ... a closed name fails with error 117" (docs/backups.md).
+Promise: P107, and "Reading ... a closed name fails with error 117" (docs/operate/backups.md).
 
 Cause: `put_in_place` in crates/backup/src/backup/restore/publishing.rs drops the view, and then creates it. An import redefines it with `collMod`, in one step.
 

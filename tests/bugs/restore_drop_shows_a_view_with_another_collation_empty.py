@@ -3,7 +3,7 @@
 Its collection is closed, so a read should fail with error 117, as it does just before and just after. A restore that is killed there leaves it so.
 This is restore_drop_shows_a_redefined_view_empty.py, for a view that `collMod` cannot redefine.
 
-Promise: P107, and "Reading ... a closed name fails with error 117" (docs/backups.md).
+Promise: P107, and "Reading ... a closed name fails with error 117" (docs/operate/backups.md).
 
 Cause: when `try_redefine_view` declines, `put_in_place` in crates/backup/src/backup/restore/publishing.rs still drops the view and then creates it.
 

@@ -3,7 +3,7 @@
 Every collection is in place and serving, and the staging database still exists, so the manual says to run the command again. Meanwhile an application has
 recorded a receipt, and rebuilt a report with `$out`. The second run exits 0, and the receipt is gone. Without the `$out` it is kept.
 
-Promises broken: P1; and docs/backups.md: "A collection that is already in place belongs to the applications: all that they have done to it is kept, even a drop".
+Promises broken: P1; and docs/operate/backups.md: "A collection that is already in place belongs to the applications: all that they have done to it is kept, even a drop".
 
 Cause: `publish` in crates/backup/src/backup/restore.rs drops `progress`, with its note that the renames have ended, before the marker. With no note and one id
 changed, `count_opened` in opening.rs takes the run for one that the operator has given up."""

@@ -3,7 +3,7 @@
 Before the backup, a transaction writes a shipment and its invoice, both in g1. That group is lost, and the status is `OutcomeUnknown`. The operator restores
 a third collection beside the live one, with `--collection` and `--rename`, to look at it. The status is now `committed`.
 
-Promises: P108; "A restore that only adds collections changes no status" (docs/backups.md).
+Promises: P108; "A restore that only adds collections changes no status" (docs/operate/backups.md).
 
 Cause: `Outcomes::restore` in crates/backup/src/backup/outcomes.rs sends a partial restore's outcomes as certain if the backup is this cluster's. That counts on
 the cluster still having their writes, which after a loss it may not.

@@ -3,7 +3,7 @@
 An operator goes back to Monday's backup, and Wednesday's is taken in that state. The operator then restores Tuesday's, whose transaction is `committed` again.
 To see what was written on Wednesday, they restore that collection beside the live one. The transaction is now unknown, even after Tuesday's is restored once more.
 
-Promises: P108; "A restore that only adds collections changes no status", and "until an earlier backup that has it is restored in full" (docs/backups.md).
+Promises: P108; "A restore that only adds collections changes no status", and "until an earlier backup that has it is restored in full" (docs/operate/backups.md).
 
 Cause: `Outcomes::restore` in crates/backup/src/backup/outcomes.rs brings the backup's marks of erasure with even a partial restore, and `marks_made_good_by` in
 crates/router/src/replays/erasure.rs never takes back a mark that came with a backup.

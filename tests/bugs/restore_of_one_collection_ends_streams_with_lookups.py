@@ -3,7 +3,7 @@
 Drivers do not resume after 117. Nor can the consumer get past that event, to those of other databases, for as long as the name is closed: here the restore is held
 before its rename, as if it had been interrupted. With CONTROL=1 the stream is read after the restore, and the lookup gives `null`.
 
-Promises broken: P100 and docs/change-streams.md, where `updateLookup` "adds the document as it is at some moment after the update, or `null`".
+Promises broken: P100 and docs/develop/change-streams.md, where `updateLookup` "adds the document as it is at some moment after the update, or `null`".
 
 Cause: `find` in crates/router/src/read/watch/lookup/single.rs takes a missing collection or a view for no document, but passes on a closed name's error. 0.3.0 closed names only in a restore of several."""
 import subprocess

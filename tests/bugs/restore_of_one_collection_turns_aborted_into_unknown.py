@@ -4,8 +4,8 @@ A cluster once lost its only group, or lost any group after some router had been
 and its status is `aborted`. An operator restores one collection beside the live one, with `--collection` and `--rename`. The same status now fails
 with `OutcomeUnknown`. The control leaves out the loss.
 
-Promises broken: P4 (docs/guarantees.md), that only the acceptance of a loss, or a restore that replaces collections, changes an answer;
-docs/backups.md, "A restore that only adds collections changes no status".
+Promises broken: P4 (docs/reference/guarantees.md), that only the acceptance of a loss, or a restore that replaces collections, changes an answer;
+docs/operate/backups.md, "A restore that only adds collections changes no status".
 
 Cause: `list_outcomes` (crates/router/src/admin/outcomes.rs) puts the marker `unknown` in every backup from after such a loss. `restore_outcomes`
 (crates/backup/src/backup/outcomes.rs) stores it even in the cluster that the backup came from, and there it outranks that cluster's own proofs."""

@@ -4,7 +4,7 @@ The backup has `parcels` sharded by `_id`. It has since been made again, by `reg
 backup with no shard key. It fails with "UNFINISHED; run it again to finish it" and error 72, as does every later run. The nightly `waybill backup` then
 refuses the cluster, until someone drops the staging database.
 
-Promise: P105: it checks "that the cluster will accept every definition ... If anything is wrong it stops, and nothing has changed" (docs/backups.md).
+Promise: P105: it checks "that the cluster will accept every definition ... If anything is wrong it stops, and nothing has changed" (docs/operate/backups.md).
 
 Cause: `Plan::zone_ranges` in crates/backup/src/backup/restore/plan.rs asks only whether the backup has some shard key, and not whether the live ranges fit it.
 

@@ -5,7 +5,7 @@ The restore exits 1: "run it again to finish it: ... shop.prices has been made a
 replaces `invoices` too, and exits 0. Without `--drop` it cannot go on at all, even once `prices` has been dropped. If any later name is still closed, it
 stops instead, and says to drop that one collection.
 
-Promises: P106, and "A collection that is already in place belongs to the applications: all that they have done to it is kept" (docs/backups.md); P1.
+Promises: P106, and "A collection that is already in place belongs to the applications: all that they have done to it is kept" (docs/operate/backups.md); P1.
 
 Cause: `count_opened` in crates/backup/src/backup/restore/opening.rs takes "none of the remaining names is closed" for an operator who has given the restore up.
 The error of `rename_over_closed` (crates/router/src/ddl/rename.rs) leaves just that state at the last name, and offers `--drop` as if it touched only that name.

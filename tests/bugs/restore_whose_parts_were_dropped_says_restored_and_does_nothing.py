@@ -3,7 +3,7 @@
 A `restore --drop` is killed once it has loaded everything, before its rename. To free the room, the operator drops those collections of the staging
 database that hold documents, which leaves the empty marker. The same command then takes the live, damaged collection for the restored one.
 
-Promise: P106, that a restore reproduces its backup, and resumes after an interruption (docs/backups.md).
+Promise: P106, that a restore reproduces its backup, and resumes after an interruption (docs/operate/backups.md).
 
 Cause: `count_opened` in crates/backup/src/backup/restore.rs takes a lone marker for proof that the renames have ended.
 

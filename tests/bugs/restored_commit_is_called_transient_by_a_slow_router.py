@@ -5,7 +5,7 @@ has read the restore's old numbers, the client sends the transaction again under
 with that label, so the client charges again under a new number. The script pauses the router to keep within that second. The control waits instead,
 and gets no such label. No stock driver sends a transaction again under its number.
 
-Promise broken (docs/guarantees.md): P4, by which that label, like `aborted`, is never said of an ID that has committed.
+Promise broken (docs/reference/guarantees.md): P4, by which that label, like `aborted`, is never said of an ID that has committed.
 
 Cause: `make_old` (crates/router/src/write/after_loss.rs) bars the numbers in the groups, "since a router may be slow to hear". But such a router wins the
 claim from the empty claim replicas, and takes the group's refusal for the abort of a first run."""

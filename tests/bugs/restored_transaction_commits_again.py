@@ -2,7 +2,7 @@
 sent to the restored cluster, which calls it `committed` and yet commits it again: a pallet is charged twice under one ID. No stock
 driver repeats a whole transaction so, but a proxy that replays requests does.
 
-This breaks docs/guarantees.md: "A second run is refused by every router, however late it comes".
+This breaks docs/reference/guarantees.md: "A second run is refused by every router, however late it comes".
 
 Cause: only a session's seats refuse a second run (crates/router/src/transaction/claim.rs), and a backup has no seats' rows. Its
 outcomes are kept in the catalog, and read only by `transactionStatus` and `commitTransaction` (crates/router/src/outcomes.rs).

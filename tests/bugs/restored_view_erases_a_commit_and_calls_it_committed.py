@@ -3,7 +3,7 @@
 In the backup `prices` is a view, and it has since become a collection that a job rebuilds. The restore has closed that name, and has marked the commits that it
 erases. The job drops `prices`, and in one transaction writes to it and to `runs`, which the backup lacks. The restore drops the new collection, and makes its view.
 
-Promises: P108, that commits erased by `--drop` become `OutcomeUnknown`; P2; "If one is dropped and made again meanwhile, the restore stops" (docs/backups.md).
+Promises: P108, that commits erased by `--drop` become `OutcomeUnknown`; P2; "If one is dropped and made again meanwhile, the restore stops" (docs/operate/backups.md).
 
 Cause: `put_in_place` in crates/backup/src/backup/restore/publishing.rs replaces only closed names with collections, but for a view it drops whatever has the name.
 See restore_drop_erases_a_commit_and_calls_it_committed.py.

@@ -3,7 +3,7 @@
 The restore is killed among its renames. Before it is run again, an operator gives `parcels`, which is still closed, a range in the zone `eu`. That is acknowledged,
 and `config.tags` lists it. The second run exits 0. The collection then has no zone, and its European documents, old and new, are in a group outside `eu`.
 
-Promises: P68, that zoned ranges stay in their zones through restores; "With `--drop`, a collection that has zone ranges keeps its own" (docs/key-zones.md).
+Promises: P68, that zoned ranges stay in their zones through restores; "With `--drop`, a collection that has zone ranges keeps its own" (docs/operate/key-zones.md).
 
 Cause: `check_zones` in crates/backup/src/backup/restore/publishing.rs, and `find_loaded` in staging.rs, look at zones only while no collection has been opened.
 A closed name still takes `updateZoneKeyRange`. This is restore_discards_zones_that_were_set_while_it_loaded.py, at a later step.

@@ -3,7 +3,7 @@
 The time lies within the copying of the archive's second base, which can take hours of each day. The restore is killed in step 4, when some collections are in
 place and serve applications. One records a receipt. The base is completed. The operator gives the same command again. It exits 0 with no warning, and the receipt is gone.
 
-Promises broken: P1 and P106; docs/continuous-backup.md: "To carry on after an interruption, give the same time"; and docs/backups.md: "all that they have
+Promises broken: P1 and P106; docs/operate/continuous-backup.md: "To carry on after an interruption, give the same time"; and docs/operate/backups.md: "all that they have
 done to it is kept".
 
 Cause: `Restore::backup` in crates/backup/src/backup/restore.rs knows its earlier run by the manifest's sum. That of an archive is made afresh by `fold`, with one

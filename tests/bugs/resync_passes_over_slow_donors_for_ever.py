@@ -4,7 +4,7 @@ In a group of five with a timeout of 1.5 s, each checkpoint takes 9 s. The membe
 22.5 s later. By then the donor has discarded its finished checkpoint, and begins another. Among three it takes a timeout above 4 s.
 Format 30 waited for the first donor.
 
-Promise: P43, a member with an empty or old disk catches up unaided (docs/guarantees.md).
+Promise: P43, a member with an empty or old disk catches up unaided (docs/reference/guarantees.md).
 
 Cause: `PreparingCheckpoint` no longer counts as progress. `DONOR_SILENCE` (replica/src/resync.rs) is in election timeouts and never
 grows, while `IDLE_MAX` (donor.rs) is a fixed 20 s.

@@ -5,7 +5,7 @@ as retryable writes. Both are acknowledged, and take effect, yet `transactionSta
 from another session. A late copy of each first write then arrives, although its ID has been called `aborted`, and turns it off once more.
 The control makes the same writes to ordinary collections. Refusing such a write would be fair, though drivers could then not make it.
 
-Promises broken: P32 (docs/guarantees.md), that each statement of a retryable write is applied once, after any delay; P27 and P28, that such a write
+Promises broken: P32 (docs/reference/guarantees.md), that each statement of a retryable write is applied once, after any delay; P27 and P28, that such a write
 is `committed` once a statement has been applied, and that an ID which was called `aborted` never writes.
 
 Cause: `update` in crates/wire/src/commands/writes.rs hands these two names to `balancing::update_settings` and `key_zones::update_collections`,

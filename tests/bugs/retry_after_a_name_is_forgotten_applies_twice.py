@@ -2,7 +2,7 @@
 the dropped name (60 to 90 minutes, here a few seconds). Its retry, with a fresh cluster time, is then applied again in a new collection
 of that name, if that one is in another group.
 
-docs/guarantees.md says "Each statement is applied once, however often it is sent". It also asks drivers to retry within 30 minutes, as
+docs/reference/guarantees.md says "Each statement is applied once, however often it is sent". It also asks drivers to retry within 30 minutes, as
 MongoDB does, so this is outside what the README promises.
 
 Cause: only the dropped name's entry says which groups know the expired session (crates/router/src/ddl/forget.rs)."""

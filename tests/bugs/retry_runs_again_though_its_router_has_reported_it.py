@@ -4,7 +4,7 @@ The write is acknowledged while its claim replicas are down. Its router is pause
 and reports the write. Seconds later a retry goes through that same router. It should fail with `OutcomeUnknown`, but is applied. Its first effect
 went with the group. The control does not pause the router.
 
-Promise broken (docs/guarantees.md): P58, that such a retry "never runs again". The exception is for a router "that is dead or out of touch".
+Promise broken (docs/reference/guarantees.md): P58, that such a retry "never runs again". The exception is for a router "that is dead or out of touch".
 
 Cause: a late report stays a page of `unseated` numbers (crates/router/src/commit/loss_watermarks.rs). Statuses heed it, by `was_reported_late`, but
 `read_loss_watermarks` leaves it out, so `may_precede_loss` does not."""

@@ -3,7 +3,7 @@
 Two writes are acknowledged in g0, and their documents then leave the range: one by that very write, and one later. The range moves to g1, which is vouched for on an
 image from before the move. Both writes are then repeated, as by a driver that never had their replies. g0 lost nothing, and still has their receipts.
 
-Promise broken: docs/guarantees.md, "Each statement is applied once, however often it is sent".
+Promise broken: docs/reference/guarantees.md, "Each statement is applied once, however often it is sent".
 
 Cause: the receipts that the move had passed on were lost with the range, and accepting its loss did not pass them on again (crates/router/src/ddl/vouching/lost_arrivals.rs)."""
 from bson import Int64

@@ -1,7 +1,7 @@
 """A transaction commits while one group of three is down. That returns, the other two stop, and a retryable write is sent to it under
 the same session and number. Both take effect. No stock driver uses a number twice.
 
-This breaks docs/guarantees.md: "A number is for one run". The status itself never changes.
+This breaks docs/reference/guarantees.md: "A number is for one run". The status itself never changes.
 
 Cause: a retryable write goes on if three of its session's seats cannot rule (crates/router/src/transaction/claim.rs), since it must be
 served while other groups elect. journal/bugs/retries/bug-retryable_write_takes_a_transactions_number.md shows that no design can do both."""

@@ -1,7 +1,7 @@
 """A retryable write and a transaction are sent with one session and number, to documents in different groups, and both take effect.
 There is no fault. No stock driver uses a number twice.
 
-This breaks docs/guarantees.md: "A number is for one run", where "a retryable write shares the numbering". The status itself never changes.
+This breaks docs/reference/guarantees.md: "A number is for one run", where "a retryable write shares the numbering". The status itself never changes.
 
 Cause: only transactions claim their IDs (crates/router/src/transaction/claim.rs), and only the group that applied a retryable write
 knows its number. For every such write to claim too would add a replication round to each, and make it need other groups than its own."""

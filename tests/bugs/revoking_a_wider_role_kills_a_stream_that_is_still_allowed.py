@@ -3,7 +3,7 @@
 An operator narrows a consumer's rights in the safe order: the narrow role is granted first, and the wide one revoked afterwards. At no moment does the user lack the
 right to read `freight`. Yet its waiting stream fails with `CursorKilled`, after which no driver resumes, and its open cursor is gone.
 
-Promise broken: P136. docs/security.md says that a user who loses a role loses the cursors "that have used a right which they no longer have".
+Promise broken: P136. docs/operate/security.md says that a user who loses a role loses the cursors "that have used a right which they no longer have".
 
 Cause: `Rights::may` in crates/wire/src/access/rights.rs notes the right on every database, if the user has that, and not the one that the command needed."""
 import time

@@ -4,7 +4,7 @@ A log is an ordinary collection, which both routers have read. Through one, it i
 A poll for its newest line, `find().sort({$natural: -1}).limit(1)`, then fails with 238 through the other router, however often it is sent,
 until some other request for the collection happens to pass through that router.
 
-Promises broken: P25 and P92 (docs/guarantees.md, docs/compatibility.md): any router's read sees what was acknowledged before it, and a capped
+Promises broken: P25 and P92 (docs/reference/guarantees.md, docs/reference/compatibility.md): any router's read sees what was acknowledged before it, and a capped
 collection is read in its order of insertion.
 
 Cause: by the stale route, `Binding::in_natural_order` (crates/catalog/src/binding.rs) leaves the sort as it is, and `Scan::new`

@@ -3,7 +3,7 @@
 The cluster has no logins, and the driver has its default settings. One router is restarted, and about fifteen seconds later gets SIGTERM, as when an operator corrects a
 setting. The driver goes on choosing it for the whole drain. Then `createIndex` and `runCommand` fail with 91, "this router is stopping".
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md). None of that page's exceptions applies.
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md). None of that page's exceptions applies.
 
 Cause: the restart closed the connection by which the driver times the router. It finds that out at its next `hello`, and connects again ten seconds later. That handshake is
 the only timing that it takes within the drain. `first_hello_delay` in crates/wire/src/leaving.rs delays it by `SLOW_DOUBTFUL_HELLO`, 50 ms, as if it counted in full. But the

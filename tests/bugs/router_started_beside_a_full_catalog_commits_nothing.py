@@ -4,8 +4,8 @@ Other files take all but 8 MiB of the catalog's three disks. Both routers go on 
 It answers `hello` and reads, so drivers choose it. But each insert gets error 14031, and each commit is aborted with "This group's disks are
 nearly full", until the catalog has room. Router 0 still commits. Release 0.3.0 served these. In the control the router is not restarted.
 
-Promise broken: P46 (docs/operating.md, WaybillDiskFull), that a full group refuses its own writes. That page lists what else a full catalog
-stops: changes to collections, and retryable writes to views and missing collections. docs/guarantees.md says only that a router's first commit
+Promise broken: P46 (docs/operate/runbooks.md, WaybillDiskFull), that a full group refuses its own writes. That page lists what else a full catalog
+stops: changes to collections, and retryable writes to views and missing collections. docs/reference/guarantees.md says only that a router's first commit
 waits for a catalog which has no primary.
 
 Cause: `check_registered` in crates/router/src/commit/witnesses.rs lets no number commit until the router's own document is in the catalog.

@@ -1,6 +1,6 @@
 """A router that starts without `auth=true` while the catalog is down gives anyone its log, its running commands and the catalog's addresses. It gives no stored data.
 
-Promise broken: docs/security.md, "A router without it then fails every command with error 13".
+Promise broken: docs/operate/security.md, "A router without it then fails every command with error 13".
 
 Cause: `check_logins` (crates/router/src/routing/logins.rs) passes until the record has been read, and these commands need nothing of the catalog. The console's pages are open too.
 To refuse them would also leave the operator of an open cluster blind in that outage."""

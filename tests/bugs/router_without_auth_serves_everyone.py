@@ -2,7 +2,7 @@
 
 An operator adds a router, or rewrites one's unit, and leaves the setting out. Nothing fails, and nothing says so.
 
-Promise broken: that nobody without a login can read or write (docs/security.md, "The threat model").
+Promise broken: that nobody without a login can read or write (docs/operate/security.md, "The threat model").
 
 Cause: each router went by its own settings alone.
 

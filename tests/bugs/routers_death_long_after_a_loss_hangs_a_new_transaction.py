@@ -2,9 +2,9 @@
 
 A cluster once had a router killed, and lost its only group. A new session commits a transaction. During its next, the router dies, before the commit is sent.
 Every router then calls the commit unknown, until the driver gives up. That goes on for every such transaction until an operator runs `forgetUnknownOutcomes`,
-which neither the error nor the runbook of a lost group (docs/operating.md, docs/backups.md) mentions.
+which neither the error nor the runbook of a lost group (docs/operate/runbooks.md, docs/operate/backups.md) mentions.
 
-Promise: P4. docs/guarantees.md used to promise a status if the "session has committed a transaction with a lower number since the loss", and has been narrowed.
+Promise: P4. docs/reference/guarantees.md used to promise a status if the "session has committed a transaction with a lower number since the loss", and has been narrowed.
 
 Cause: `may_precede_loss_of_claim_replicas` (crates/router/src/commit/loss_watermarks.rs) now takes no ID for new while a witness is lacking.
 

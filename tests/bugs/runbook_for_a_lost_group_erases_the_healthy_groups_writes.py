@@ -1,11 +1,11 @@
 """One group loses all its disks. Following the runbook then erases what every other group has acknowledged since the last backup.
 
-docs/operating.md, WaybillGroupHasNoPrimary, step 4, ends "Then restore a backup", with no warning. The restore refuses, and
+docs/operate/runbooks.md, WaybillGroupHasNoPrimary, step 4, ends "Then restore a backup", with no warning. The restore refuses, and
 says "give --drop to replace it". With --drop it puts every collection of every group back to the backup's time. With 60
 groups, the loss of one sixtieth of the day's writes becomes the loss of them all.
 
-Breaks docs/guarantees.md, section 6: "Only what it then owned is lost". Nor is it among the "three things [that] can lose data"
-of docs/operating.md.
+Breaks docs/reference/guarantees.md, section 6: "Only what it then owned is lost". Nor is it among the "three things [that] can lose data"
+of docs/operate/runbooks.md.
 
 Cause: crates/backup/src/backup/restore.rs can only replace every collection of the backup, whole. It cannot restore one
 group's ranges, or one collection. REPAIR is what the runbook leads to; change it when the runbook changes.

@@ -3,7 +3,7 @@
 Drivers poll with `serverMonitoringMode=poll`, and by default on AWS Lambda and the like. `waybill cluster restart` restarts one router and then the other. The first goes
 well. The driver goes on choosing the second until it closes, and then `runCommand`, `createIndex` and `$merge` fail with 91, "this router is stopping".
 
-Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/repair.md), and CHANGELOG.md's "Node's, polling and
+Promise broken: P125, "No error reaches an application whose connection string names two routers or more" (docs/operate/repair.md), and CHANGELOG.md's "Node's, polling and
 load-balanced drivers get past a router that is stopping". 0.3.0 has it too.
 
 Cause: Node's driver averages each router's last ten timings, and forgets them only when a poll fails. The first router was down between two polls, so its `SLOW_HELLO` of

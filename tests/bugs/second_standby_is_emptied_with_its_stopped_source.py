@@ -1,7 +1,7 @@
 """A source has two standbys, and hands over to one. The other goes on following it. When the old source is emptied, so that it can follow its
 successor, that standby is emptied too. It says `following`, with no lag, so no alert tells that there is no copy left in its region.
 
-Promise broken: docs/standby.md's, that a source may have several standbys.
+Promise broken: docs/operate/standby.md's, that a source may have several standbys.
 
 Cause: crates/backup/src/backup/standby/follow.rs asked for the source's mode only as it started, and only whether that was a standby."""
 import subprocess

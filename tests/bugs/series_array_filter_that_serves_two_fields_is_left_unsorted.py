@@ -3,7 +3,7 @@
 The writer always gives names in one order. It clears every probe but one, both in the sensor's description and in the measurement's own list. The one in the description goes too.
 This is series_filter_is_left_unsorted_in_two_places.py with a shared identifier, which is unusual.
 
-Promise: a value that `arrayFilters` asks that field to equal is sorted (docs/compatibility.md).
+Promise: a value that `arrayFilters` asks that field to equal is sorted (docs/reference/compatibility.md).
 
 Cause: `sort_array_filters` (crates/document/src/series.rs) sorts a filter only if its identifier is used nowhere else. A second identifier for the sorted paths would serve both. So would a refusal.
 

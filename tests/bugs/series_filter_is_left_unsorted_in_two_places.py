@@ -5,7 +5,7 @@ Its metaField has a list of probes, each at a `{site, bay}`. Every command spell
 2. `findAndModify` of one probe, with the projection `probes.$`, matches and writes, and then fails with "positional
    operator couldn't find a matching element". So does a sorted `find`, though an unsorted one works.
 
-Promise: "a value that a command's filter ... asks that field to equal" is sorted too (docs/compatibility.md); P84.
+Promise: "a value that a command's filter ... asks that field to equal" is sorted too (docs/reference/compatibility.md); P84.
 Cause: `MetaField::role_within` (document/src/series.rs) has no case for `$and`, `$or` or `$nor` within `$elemMatch`. And a
 router that projects by itself does so with the filter as it was before `Binding::bind`. Both came with efb7737d, and 0.3.0
 has neither. CONTROL=1 spells the names in sorted order.

@@ -3,7 +3,7 @@
 The target's upgrade is under way, so one router is still old. `import` exits 0 with no warning, and `migrate --cut-over` does the same. Even after `finalize`, the application's own
 filter finds nothing, and its next measurement begins a second series. This is series_restored_before_finalize_stops_sorting_for_good.py through an old router. `restore` is refused there.
 
-Promises: P115 and P119; until an upgrade is finalised, "a tool's copy of a series that Waybill sorts" is refused (docs/compatibility.md).
+Promises: P115 and P119; until an upgrade is finalised, "a tool's copy of a series that Waybill sorts" is refused (docs/reference/compatibility.md).
 
 Cause: `Definition::create` (crates/backup/src/definition.rs) leaves out `keepMetaOrder` if the router does not know it, even when it is false.
 

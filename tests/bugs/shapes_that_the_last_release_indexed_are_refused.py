@@ -6,7 +6,7 @@ of their range. `waybill backup` exits 1, and `waybill restore` refuses the whol
 
 WAYBILL_OLD names the old build, which then stores them. Without it this build is asked to, and refuses for the same reason.
 
-Promises broken: P80 and P128 (docs/special-indexes.md allows about 50,000 vertices), and P122.
+Promises broken: P80 and P128 (docs/develop/special-indexes.md allows about 50,000 vertices), and P122.
 
 Cause: `check_edge` in crates/document/src/geo/polygon.rs charges 72,000 for each pair of rings that share a vertex, and `Probe::crossing` in
 path.rs up to 24,000 for each edge in line with a cell's side. Neither is bounded by what the old build charged, and the keys of a stored document

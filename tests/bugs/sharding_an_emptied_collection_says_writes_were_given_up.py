@@ -4,7 +4,7 @@ g0 is vouched for on a current disk, and serves again with nothing lost. Later s
 primary copies its store to `store/given-up`, once for each such collection, which raises WaybillWritesGivenUp until an operator removes it. `waybill given-up`
 lists every document of the group. Format 30 set nothing aside.
 
-Promise: that alert means writes that the group lacks, or a range whose departure it had forgotten (docs/operating.md).
+Promise: that alert means writes that the group lacks, or a range whose departure it had forgotten (docs/operate/runbooks.md).
 
 Cause: `forgotten_departures` (shard/src/data/departures.rs) counts any keys that a definition takes without a move, for ever after a vouching. The first
 layout of an empty collection does that, and `install_definition` (shard/src/serve/define.rs) then calls `set_copy_aside`.

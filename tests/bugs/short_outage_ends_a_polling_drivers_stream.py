@@ -2,7 +2,7 @@
 
 The application is the manual's loop, `for event in stream`. Drivers poll by default on AWS Lambda and the like. Java's, Node's and Go's streams were seen to end too.
 
-Promise broken: docs/change-streams.md, by which, while a group has no primary, "all streams return empty batches, and then go on". CHANGELOG.md says only that a cut-off router's
+Promise broken: docs/develop/change-streams.md, by which, while a group has no primary, "all streams return empty batches, and then go on". CHANGELOG.md says only that a cut-off router's
 stream fails so that "its driver goes on through another". It names no break for the case in which there is no other.
 
 Cause: since 3bbd16e9 a cut-off router fails a stream's `getMore`. A driver resumes once. One that streams has seen `hello` fail, and waits for a router that is well. These know

@@ -2,7 +2,7 @@
 
 No event is lost: the stream's last token resumes it. It is a variation of short_outage_ends_a_polling_drivers_stream, without a load balancer. Release 0.3.0 says OK.
 
-Promise broken: docs/change-streams.md, "If none is well, a resumption waits 30 s before it fails".
+Promise broken: docs/develop/change-streams.md, "If none is well, a resumption waits 30 s before it fails".
 
 Likely cause, by reading: the driver resumes on a router of its choice. If it has no connection there yet, the cut-off router fails the new one's `hello` with error 6, before
 `await_groups_to_resume` is reached. The driver tries one more router. Of two, one always has a connection.

@@ -4,7 +4,7 @@ One transaction takes 8 crates from the stock in g0, and records each in a new c
 loses all its disks a moment later, and the loss is accepted. A snapshot from between the commit and the loss shows the smaller stock. Its read of
 a new collection in g1 should fail with `SnapshotUnavailable`, but finds nothing. In the control the collections are there before the transaction.
 
-Promises broken (docs/guarantees.md): P57, that no snapshot sees half of a transaction across a loss, and that a read at an earlier snapshot
+Promises broken (docs/reference/guarantees.md): P57, that no snapshot sees half of a transaction across a loss, and that a read at an earlier snapshot
 which needs the group fails; P2.
 
 Cause: the catalog still has the collection as provisional. `Operation::route` (crates/router/src/operation/route.rs) asks `is_unused`

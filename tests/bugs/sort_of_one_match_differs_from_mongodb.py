@@ -1,5 +1,5 @@
 """When a filter gives an `_id`, and the one match has arrays in two of the sort's fields, Waybill and MongoDB 6.0.5 disagree on whether to refuse the sort.
-No wrong document is returned. But these two cases were not among the differences that P39 of docs/promises.md allowed.
+No wrong document is returned. But these two cases were not among the differences that P39 of docs/start/promises.md allowed.
 
 Cause: MongoDB skips the sort only for a bare `_id`. Waybill skips it for any lookup of one `_id`, and sorts if several groups may have a match."""
 from _answers import REFUSED, answer, find

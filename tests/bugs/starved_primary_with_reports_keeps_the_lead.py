@@ -3,7 +3,7 @@
 Two clients repeat a scan that computes, and another makes small writes. A neighbour then takes nearly all of the primary's processor. Writes take seconds each, for ten seconds and more.
 Before the watchdog repeated heartbeats, the group had a new primary in about three seconds.
 
-Promise broken: "A primary that is slower than its backups, by its disk, its links or its processor, hands over in about three seconds" (docs/guarantees.md).
+Promise broken: "A primary that is slower than its backups, by its disk, its links or its processor, hands over in about three seconds" (docs/reference/guarantees.md).
 
 Cause: the watchdog speaks for any thread that has had a hundredth of a second in the last 0.3 s, and the five seconds that it bears begin again at each turn
 (server/src/node/pulse.rs). So no backup stands. The primary hands over only after eight late echoes or more (replica/src/echo.rs), and counts one in each turn.

@@ -3,7 +3,7 @@
 That is the usual way to get several collections' sizes, or their unused indexes, in one query. MongoDB 8.3 answers it.
 Here it gets error 40602, and not 238, so it is neither logged nor counted as a missing feature.
 
-Promise broken: P84 and P86 (docs/compatibility.md), that pipelines work as in MongoDB, and that whatever is missing is refused by name.
+Promise broken: P84 and P86 (docs/reference/compatibility.md), that pipelines work as in MongoDB, and that whatever is missing is refused by name.
 
 Cause: `unknown` in crates/document/src/pipeline/stages.rs allows these stages only at the start of the outermost pipeline."""
 import os

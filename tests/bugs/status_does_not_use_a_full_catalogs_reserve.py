@@ -3,7 +3,7 @@
 The catalog's disks have 200 MiB free, of a reserve of 256. A transaction writes to g0, and its client gives it up. Another client asks its status,
 and gets error 14031, as it will until the catalog has room. In the control g0's disks are that full, in place of the catalog's, and the answer is `aborted`.
 
-Promises broken: P4 and P46. docs/operating.md (WaybillDiskFull) says that statuses settle while the reserve lasts, and docs/limits.md that they
+Promises broken: P4 and P46. docs/operate/runbooks.md (WaybillDiskFull) says that statuses settle while the reserve lasts, and docs/reference/limits.md that they
 may take all but 32 MiB of it.
 
 Cause: `add_fence` and `set_fence_bit` in crates/router/src/commit/status.rs write to the catalog without `with_reserve`, so they are refused

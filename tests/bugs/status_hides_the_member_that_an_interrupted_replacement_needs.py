@@ -5,7 +5,7 @@ the command. That waits for ever. The two others say that they wait for an answe
 since it lists the newcomer in that place; or else for a vouching. Only `cluster up`, or starting the unlisted node by name, helps.
 This is what is left of reboot_during_replace_stops_the_group.
 
-Promises broken: P50 (docs/repair.md), that a replacement "may be interrupted, by the death of any process at any step. Start the new
+Promises broken: P50 (docs/operate/repair.md), that a replacement "may be interrupted, by the death of any process at any step. Start the new
 node again, or repeat the command"; and P143, that `cluster status` shows members' states.
 
 Cause: `begin` in crates/waybill/src/cluster/replace.rs starts only the newcomer, and the status lists only each place's latest holder,

@@ -3,7 +3,7 @@
 The applications drop a unique index, relax a validator or drop a view. The migration's copy of that command is held up on a slow link, and the operator stops
 the run. The applications undo their change, and `--cut-over` exits 0 with both sides alike. Then the old command arrives, and changes the target.
 
-Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/migrating.md).
+Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/start/migrating.md).
 
 Cause: MongoDB runs none of these in a transaction, and has no condition that could make them void (crates/backup/src/client.rs).
 

@@ -5,7 +5,7 @@ The operator stops the copy and runs `--cut-over`, as the manual says. That carr
 The applications start on the target, and write there. Then the old command arrives, and all 100 invoices are gone, or unpaid again.
 A router that is paused with SIGSTOP just after it has read the `delete`, and continued after a cut-over through another, does the same.
 
-Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/migrating.md); P1.
+Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/start/migrating.md); P1.
 
 Cause: each run calls `begin_changes`, to make void whatever an earlier run has left on its way. That voids only commands that carry a permit. The threads
 of `Mirrors::start` in crates/backup/src/migrate/mirror.rs never call `join_changes`, so none of their inserts and deletes has one.

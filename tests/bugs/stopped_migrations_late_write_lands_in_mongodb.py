@@ -3,7 +3,7 @@
 The applications' last change reaches the target as an `update`, as a `delete`, or, if it replaced the collection, as a `drop` and a new copy. The first of
 those, or its commit, is held up on a slow link. The operator stops the copy. The applications put back what they deleted, and the operator runs `--cut-over`, which exits 0. Then the old command arrives.
 
-Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/migrating.md).
+Promises broken: P120, "You can kill it at any time", and "Once it has said that it is done, it changes the target no more" (docs/start/migrating.md).
 
 Cause: MongoDB has no permits, so nothing made an earlier run's commands void (crates/backup/src/client.rs).
 

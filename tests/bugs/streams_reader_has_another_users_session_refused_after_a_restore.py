@@ -3,7 +3,7 @@
 After a later backup is restored, every transaction of the other user's session fails with error 225, whatever its number.
 With CONTROL=1 the write has an ID of its own.
 
-Promise broken: P137, and docs/security.md: "Two users who send the same session ID have two separate sessions."
+Promise broken: P137, and docs/operate/security.md: "Two users who send the same session ID have two separate sessions."
 
 Cause: `check_unreached`, in crates/router/src/replays/outcomes.rs, takes the highest number of all who have used the ID.
 That was out of others' reach until 792b33d8, since events showed only a hash of the ID."""

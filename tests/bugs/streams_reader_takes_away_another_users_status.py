@@ -1,10 +1,10 @@
 """A user who reads a change stream can make another user's `transactionStatus` fail with error 13, for good, where it said `aborted`.
 
 The stream shows the session ID of the clerk's first transaction. Its reader, who has only the role `read`, begins a transaction under that ID.
-The clerk asks about its own aborted transaction in its own session, as docs/security.md advises, and is now told that the session "may be
+The clerk asks about its own aborted transaction in its own session, as docs/operate/security.md advises, and is now told that the session "may be
 another user's". So is the operator. With CONTROL=1 the reader uses an ID of its own.
 
-Promises broken: P27 (the answer never changes), P137, and docs/security.md: "Two users who send the same session ID have two separate sessions."
+Promises broken: P27 (the answer never changes), P137, and docs/operate/security.md: "Two users who send the same session ID have two separate sessions."
 
 Cause: `status_for` refuses unless everyone who has used the ID is the asker, even if it is asked in the session itself.
 That was out of others' reach until 792b33d8, since events showed only a hash of the ID."""

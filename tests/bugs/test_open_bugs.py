@@ -82,7 +82,7 @@ def test_every_script_is_listed():
 
 
 def named_in(page):
-    return sorted(re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (REPOSITORY / "docs" / page).read_text()))
+    return sorted(re.findall(r"\((?:\.\./)+tests/bugs/[\w-]+/(\w+)\.py\)", (REPOSITORY / "docs" / page).read_text()))
 
 
 def test_the_known_issues_name_the_open_bugs_and_no_others():
@@ -90,4 +90,4 @@ def test_the_known_issues_name_the_open_bugs_and_no_others():
 
 
 def test_the_guarantees_name_the_limits_and_no_others():
-    assert named_in("guarantees.md") == sorted(bug.name for bug in Bug.all() if bug.state is State.LIMIT)
+    assert named_in("reference/guarantees.md") == sorted(bug.name for bug in Bug.all() if bug.state is State.LIMIT)

@@ -2,7 +2,7 @@
 
 The document is stored with the first slice of its evictions. The rest end with the request, and nothing resumes them. The control has no time limit.
 
-Promise broken: P92, that a capped collection keeps its cap, but for updates and `collMod`. docs/compatibility.md admits only that the document may be stored before the others have gone.
+Promise broken: P92, that a capped collection keeps its cap, but for updates and `collMod`. docs/reference/compatibility.md admits only that the document may be stored before the others have gone.
 
 Cause: `must_trim`, which `trim` in crates/shard/src/serve/write.rs goes by, belongs to the request and not to the collection."""
 import contextlib

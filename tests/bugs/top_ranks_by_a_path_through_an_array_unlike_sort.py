@@ -5,7 +5,7 @@ the line without a weight counts as null, and comes first. Here `$topN` passes o
 By two fields of one array, `lines.kg` and `lines.price`, it fails with "parallel arrays" (2), though there is only one array. MongoDB answers.
 (MongoDB's older engine, which runs a `$group` inside `$facet`, does as Waybill does.)
 
-Promise broken: P84 (docs/query-language.md), that pipelines give MongoDB's results. No difference is listed.
+Promise broken: P84 (docs/reference/query-language.md), that pipelines give MongoDB's results. No difference is listed.
 
 Cause: `Sort::key_of_expressions` in crates/document/src/sort.rs reads each path as an expression would, and not as `Sort::key` does."""
 import os

@@ -1,7 +1,7 @@
-"""One router's clock is 50 ms ahead, which docs/deploying.md allows. Driver A writes through it, and is acknowledged. Only then does
+"""One router's clock is 50 ms ahead, which docs/operate/deploying.md allows. Driver A writes through it, and is acknowledged. Only then does
 driver B write in another group, through the other router. A transaction that begins there after both sees B's write without A's.
 
-docs/guarantees.md admits that a transaction can miss A's write, but says that a read which "begins after both sees both".
+docs/reference/guarantees.md admits that a transaction can miss A's write, but says that a read which "begins after both sees both".
 
 Cause: a transaction takes its snapshot from its router's clock (crates/router/src/transaction/session.rs `open`). That has heard from
 the groups of three seats since the transaction began, but not always from A's. Needs libfaketime."""

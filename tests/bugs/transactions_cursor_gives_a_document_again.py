@@ -5,7 +5,7 @@ each is charged once. With that index, the cursor meets the invoices again at th
 A loop that gives each document a new hashed shard key met some again with no index at all.
 (MongoDB's cursors promise less, and can repeat a document that moves in an index. Waybill lists its one snapshot as a difference.)
 
-Promise broken: P13 and P70 (docs/compatibility.md, docs/indexes.md), that "a cursor reads one snapshot from its first batch to its last", and that
+Promise broken: P13 and P70 (docs/reference/compatibility.md, docs/develop/indexes.md), that "a cursor reads one snapshot from its first batch to its last", and that
 every plan finds the same matches.
 
 Cause: `Scan::ask` in crates/router/src/read/scan/request.rs has each later page read with the transaction's writes as they are by then, and not as they were

@@ -3,7 +3,7 @@
 With `query_memory_mib=64`, many of 100 such transactions fail with 146, unlabelled. Before 9bb76267 all
 succeeded, since an idle cursor's pages spill. They still do if the transactions write to another collection (CONTROL=1).
 
-Promise broken: P131, and docs/limits.md: pipelines, sorts and idle cursors "begin to spill" at half of their memory.
+Promise broken: P131, and docs/reference/limits.md: pipelines, sorts and idle cursors "begin to spill" at half of their memory.
 
 Cause: `read_to_end` in crates/router/src/read/results.rs leaves the rest in `Aggregation::Finished`. `put_aside` neither counts that in `bytes` nor
 reaches it in `spill`, so what the sorter had not written out by itself stays in memory for as long as the cursor is idle."""

@@ -3,7 +3,7 @@
 Ten trips have an origin and a destination, and only the origin is indexed. A transaction asks for the two nearest to a depot, with no `key`. Someone
 replaces the index by one of the destination. No document changes, but the same query in the same transaction now gives the two farthest origins.
 
-Promise broken: P14 (docs/guarantees.md), that transactions have snapshot isolation.
+Promise broken: P14 (docs/reference/guarantees.md), that transactions have snapshot isolation.
 
 Cause, inferred from that of `transactions_text_search_changes_with_its_index`: the field is taken from the indexes of now, not those of the snapshot."""
 from pymongo import MongoClient

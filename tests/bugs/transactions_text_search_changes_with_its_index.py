@@ -4,7 +4,7 @@ Two notes have "urgent" in their titles, which have a text index. A transaction 
 the notes' bodies; no document changes. The transaction's same search now finds none, and it commits. A snapshot session does the same.
 It should get the same answer, or an error, as a read does that hints an index which is newer than its snapshot.
 
-Promise broken: P14 (docs/guarantees.md), that transactions have snapshot isolation.
+Promise broken: P14 (docs/reference/guarantees.md), that transactions have snapshot isolation.
 
 Cause: `CollectionState::complete` (crates/shard/src/data/collections.rs) gives `$text` its meaning from the indexes that the collection has now,
 whether or not they were ready at the read's time. `text_cursor_ends_early_when_its_index_is_replaced` comes from there too, but this is a new

@@ -3,7 +3,7 @@
 The collection has no default collation, and is not sharded. One transaction upserts `{_id: "ada"}` with a caseless collation, and before it commits another
 upserts `{_id: "ADA"}` in the same way. Both commit, and a caseless read by that `_id` finds two accounts. One after the other, or outside transactions, they make one.
 
-Promise broken: P20. docs/guarantees.md says that an upsert in a transaction "needs an `_id` or a unique key to meet its rivals", and these give an `_id`.
+Promise broken: P20. docs/reference/guarantees.md says that an upsert in a transaction "needs an `_id` or a unique key to meet its rivals", and these give an `_id`.
 It is a kind of write skew, so narrowing that sentence would also do: then delete this script. 0.3.0 has it too.
 
 Cause: a transaction's upsert that goes straight to one group takes no turn. And in `reserve` (crates/router/src/write/turns.rs) a turn is only locked, never written,

@@ -4,7 +4,7 @@ Member 3 moves to a second machine, and later to a third. The others' lists are 
 `--new-group` is added to each node's usual flags. The group forms and serves, and the member votes and is level. But its `/ready` never succeeds, and it says that the primary
 refuses it: "member 3 is at FIRST, not at SECOND".
 
-Promises: P144, that `/ready` tells a caught-up voter; docs/repair.md, that `--replaces` may be left in place, that old lists will do, and that such a node is `recovering` only
+Promises: P144, that `/ready` tells a caught-up voter; docs/operate/repair.md, that `--replaces` may be left in place, that old lists will do, and that such a node is `recovering` only
 until both others have stored its address. It is a regression of 07e3ead3, before which the member was ready at once. 0.3.0 cannot form such a group again at all.
 
 Cause: the node applies to be named with its last `--replaces`. The new primary knows only its own `--members`, so `mistake_in` (replica/src/membership.rs) refuses it at every

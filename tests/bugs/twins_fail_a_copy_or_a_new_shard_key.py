@@ -1,7 +1,7 @@
 """A collection holds two documents with one `_id` and different shard keys, as plain inserts allow. A change of shard key fails with a
 duplicate key if it would take one to the other's group, so whether it does depends on where ranges live.
 
-Nothing is lost, and sharded MongoDB refuses the same. But it is against "Moving a range changes no answer" in docs/guarantees.md.
+Nothing is lost, and sharded MongoDB refuses the same. But it is against "Moving a range changes no answer" in docs/reference/guarantees.md.
 
 A copy by `$out` is unsharded, and so cannot hold both, in MongoDB or here. It must be refused wherever they live, and leave its target alone.
 

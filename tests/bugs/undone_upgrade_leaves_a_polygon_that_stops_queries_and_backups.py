@@ -4,7 +4,7 @@ A cluster of 0.3.0 is restarted into this build, and not finalised. An applicati
 have refused. The operator goes back, as the manual allows. The older build cannot parse that document: a query for a point inside it fails with 146,
 and `waybill backup` exits 1, since its `restore` would refuse the whole backup.
 
-Promise: P122. Until you finalise, "nothing is stored or sent that the older build could not read" (docs/upgrading.md).
+Promise: P122. Until you finalise, "nothing is stored or sent that the older build could not read" (docs/operate/upgrading.md).
 
 Cause: geometry is now charged differently, so a polygon may have about 50,000 vertices rather than 15,000. The larger limit does not wait for the cluster's version.
 

@@ -3,7 +3,7 @@
 0.3.0 cannot parse either filter. Every insert into both collections fails with error 146, as do deletions under the index, and every backup of
 the cluster exits 1. A list of 20,000 prices, half of them decimals, does the same. With CONTROL=1 the border has 5,000 vertices.
 
-Promise broken: P122 (docs/upgrading.md): until `finalize`, "nothing is stored or sent that the older build could not read".
+Promise broken: P122 (docs/operate/upgrading.md): until `finalize`, "nothing is stored or sent that the older build could not read".
 
 Cause: `VersionGate::LARGE_SHAPES` is asked only for a document's index keys. A stored filter is parsed as a query, for which `polygon`, in
 crates/document/src/geo/geojson.rs, notes no `former_work`, and neither `create`, `collMod` nor `createIndexes` asks what format 30 would charge.

@@ -1,6 +1,6 @@
 """A text search in a `$unionWith` loses its scores if that union follows `$documents` within another. MongoDB 8.3 gives them.
 
-Promise broken: P79, and docs/special-indexes.md: "A document keeps its score through `$redact` and `$unionWith`".
+Promise broken: P79, and docs/develop/special-indexes.md: "A document keeps its score through `$redact` and `$unionWith`".
 
 Cause: `Pipeline::on_collection` in crates/document/src/pipeline/mod.rs takes the `kept` measures off the stages, and then returns for given
 documents without passing them on. With CONTROL=1 the first stage is a `$match` of a collection."""

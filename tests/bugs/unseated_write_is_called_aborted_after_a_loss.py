@@ -1,7 +1,7 @@
 """A retryable write is acknowledged while the other groups are down, so that too few of its session's seats hear of it. Its group then loses all
 its disks, and has that loss accepted. The write's status is `aborted`, where it should be unknown. Its document went with the group.
 
-This breaks docs/guarantees.md, by which the status of an ID that may have committed only in a lost group fails with `OutcomeUnknown`.
+This breaks docs/reference/guarantees.md, by which the status of an ID that may have committed only in a lost group fails with `OutcomeUnknown`.
 
 Cause: the numbers that may precede a loss are gathered from the seats and the groups that are left (`record_old_numbers` in the router), and
 none of those has heard of this one."""

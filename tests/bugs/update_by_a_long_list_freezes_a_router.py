@@ -4,7 +4,7 @@ A collection of a hundred small documents is sharded over two groups. The filter
 It passes the limit on work. Meanwhile other clients of that router wait for seconds for a `ping`, nearly all of it processor time.
 The same update of an unsharded collection holds them up far less.
 
-Promise broken: P132 (docs/limits.md), that a costly command holds up a router's other clients for one step, of up to 0.25 s.
+Promise broken: P132 (docs/reference/limits.md), that a costly command holds up a router's other clients for one step, of up to 0.25 s.
 
 Cause: the router parses the filter, and so sorts the list, again and again with no pause, each time on a new budget: in `WriteOp::path` and `receipt_home`
 (crates/router/src/write/op.rs), by `Route::pinned_owner`, `excludes_every_key` and `receipt_home`; and then in `Scan::open`, by `targets_at` and `split_list`."""

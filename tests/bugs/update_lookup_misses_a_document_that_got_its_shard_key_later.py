@@ -3,7 +3,7 @@
 An order is updated. Then, as is usual before sharding, every order is given the new key's field, and the collection is sharded. A stream that is
 a little behind gets the first update with no document, so one that filters by `fullDocument` misses the update. With CONTROL=1 it has the field from the start.
 
-Promise broken: P100 (docs/change-streams.md): the lookup "adds the document as it is at some moment after the update". Release 0.3.0 gave it.
+Promise broken: P100 (docs/develop/change-streams.md): the lookup "adds the document as it is at some moment after the update". Release 0.3.0 gave it.
 
 Cause: `look_up`, in crates/router/src/read/watch/lookup/single.rs, completes the event's key from the document as it was at the event. Until the
 collection was sharded, that field could change by a plain update, and the completed key then matches nothing, though the `_id` has one match."""

@@ -1,5 +1,5 @@
 """An `updateMany` or `deleteMany` succeeds, yet misses a document that matched throughout, if another client changes that document's shard
-key and the router has not yet heard that the collection is sharded. docs/guarantees.md promises that it writes each exactly once.
+key and the router has not yet heard that the collection is sharded. docs/reference/guarantees.md promises that it writes each exactly once.
 
 Cause: the group accepts the router's old route while it still owns everything, and names each match by its `_id` and shard key. A statement
 for a document that has since changed its key matches nothing. `ManyWrite::follows` in crates/router/src/write/many.rs would have sought it

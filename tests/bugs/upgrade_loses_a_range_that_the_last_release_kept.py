@@ -3,7 +3,7 @@
 This build keeps no ranges and sends none again. So it must leave the donor's copies alone, refuse to finalise, and give no short answer.
 Going back to 0.4.0 must bring every document, and the upgrade must then end. If the member just comes back, it must end with no going back.
 
-Promise: after vouching, only the "latest writes" may be missing (docs/operating.md), and an upgrade can be undone (docs/upgrading.md).
+Promise: after vouching, only the "latest writes" may be missing (docs/operate/runbooks.md), and an upgrade can be undone (docs/operate/upgrading.md).
 
 It checks a rule, and was never seen to fail in a release.
 """

@@ -4,7 +4,7 @@ Under 0.3.0 a group is lost, and that is accepted. Afterwards a session aborts o
 `aborted`. A restart into this build follows, with no further loss. The same status now fails with `OutcomeUnknown`, also once the upgrade is
 finalised. The control leaves out the loss. WAYBILL_OLD names the old build; without it the script cannot tell.
 
-Promise broken (docs/guarantees.md): P4, that the answer never changes, unless a loss is accepted or a restore replaces collections.
+Promise broken (docs/reference/guarantees.md): P4, that the answer never changes, unless a loss is accepted or a restore replaces collections.
 
 Cause: `is_known_aborted` (crates/router/src/commit/status.rs) wants the bit `aborted`, which 0.3.0 never stored, and `find_silent_witness`
 (crates/router/src/commit/witnesses.rs) is true of any cluster that has had format 30. So the old loss puts every such ID in doubt."""

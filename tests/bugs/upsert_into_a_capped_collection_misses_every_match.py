@@ -5,7 +5,7 @@ one before it clears the old. Another sends `updateOne({current: true}, {$inc: {
 inserts a further `current` entry. Without `upsert` it always matches. In the control the collection is not capped, and the upsert always matches too.
 MongoDB promises no one time for such a search, so this rests on Waybill's own words.
 
-Promise broken: P13 (docs/guarantees.md), that every read has one time. No moment explains the upsert's answer.
+Promise broken: P13 (docs/reference/guarantees.md), that every read has one time. No moment explains the upsert's answer.
 
 Cause: `sweep_for` in crates/shard/src/serve/capped.rs searches a slice at a time, each at the latest versions, and never looks back. It meets
 what is inserted meanwhile, but not a document that an update makes match after the sweep has passed it."""

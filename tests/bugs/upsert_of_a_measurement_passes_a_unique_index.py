@@ -1,7 +1,7 @@
 """A measurement is inserted, and then corrected by an upsert that gives its `metaField` and time just as the insert did. The time series then has two,
 though it has a unique index on those fields, and the sensor's total is split. Before b748f878 the upsert matched.
 
-Promises broken: P59, and docs/compatibility.md: "the names within a new measurement's `metaField` are sorted", with no exception for upserts.
+Promises broken: P59, and docs/reference/compatibility.md: "the names within a new measurement's `metaField` are sorted", with no exception for upserts.
 By that the filter may miss, but the second measurement is then a duplicate (11000). `$merge` on the `metaField` also stores it unsorted.
 
 Cause: an insert is sorted, but `MetaField::upserted` in crates/document/src/series.rs keeps the order that the filter demands."""

@@ -5,7 +5,7 @@ Daily totals are sharded by `sensor.id`. Four clients send the very same
 30 totals of 4 readings each. There are over 60, with each sensor's readings split among its copies, all of them in one group.
 With the filter written `{"sensor.id": 7}` there are 30.
 
-Promise broken: P20 (docs/guarantees.md), that racing upserts which give the whole shard key make one document.
+Promise broken: P20 (docs/reference/guarantees.md), that racing upserts which give the whole shard key make one document.
 
 Cause: `Filter::equality` (crates/document/src/filter/mod.rs) finds only an equality on exactly the path that is asked for, and does not look into
 one on its parent. So `Route::pinned_owner` (crates/catalog/src/route.rs) finds no owner, and the upsert is searched for. `may_race_in_one_group`

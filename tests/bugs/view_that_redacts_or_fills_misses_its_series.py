@@ -4,7 +4,7 @@ The application writes and asks for `{site, bay}`, always in that order. With `$
 None of these views groups, adds documents or computes the `metaField`. `{"sensor.site": 1, "sensor.bay": 1}` finds the sensor, where `{sensor: {site: 1, bay: 1}}` does not.
 It is a variation of views_reader_misses_the_series_that_its_owner_finds. Release 0.3.0 sorts nothing, and finds the sensor in all three.
 
-Promise broken: docs/compatibility.md, by which the names are sorted in "a value that a command's filter ... asks that field to equal". MongoDB sorts no filter.
+Promise broken: docs/reference/compatibility.md, by which the names are sorted in "a value that a command's filter ... asks that field to equal". MongoDB sorts no filter.
 
 Cause: `MetaField::is_kept_by`, in crates/document/src/series.rs, knows neither `$redact` nor `$fill`, and takes any nested projection for a computation.
 

@@ -3,7 +3,7 @@
 The view is `{$match: {unit: /^temp/}}`. The application writes and asks for `{site, bay}`, always in that order. With `$ne`, the reader is given the sensor that it left out.
 On a view that groups, limits or has a window, the owner finds nothing either. There is no error, and in 0.3.0 all of them find the sensor.
 
-Promise broken: docs/compatibility.md, by which the names are sorted in "a value that a command's filter ... asks that field to equal". MongoDB sorts no filter, and so gives
+Promise broken: docs/reference/compatibility.md, by which the names are sorted in "a value that a command's filter ... asks that field to equal". MongoDB sorts no filter, and so gives
 both users the same answer.
 
 Cause: `Binding::bind` in crates/catalog/src/binding.rs sorts only the filter that reaches the collection's scan. A view's `find` becomes a `$match` after the view's stages, and is

@@ -6,7 +6,7 @@ fails with InternalError, "a group holds a later definition than the catalog", o
 `dropIndexes` and a rename do the same, so the balancer alone can cause it. It does not pass. Building another index hides it,
 by reusing the version: that index is then listed, though no group has it.
 
-Promise: after two lost disks, vouching for the third brings the group back, though it "may lack the latest writes" (docs/operating.md).
+Promise: after two lost disks, vouching for the third brings the group back, though it "may lack the latest writes" (docs/operate/runbooks.md).
 
 Cause: definitions are ordered by a bare version. A group keeps its higher one (`install_definition` in shard/src/serve/define.rs),
 and a router that finds nothing newer in the catalog gives up. Nothing adopts the group's definition, or overrides it by the catalog's era.

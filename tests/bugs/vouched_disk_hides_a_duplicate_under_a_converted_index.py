@@ -2,7 +2,7 @@
 
 The disk has both documents. A scan finds two, and a repeated query by the index finds one. Writes go on, and nothing is logged. 0.4.0 does the same.
 
-Promise: an index never changes an answer, and a group whose old documents break a unique index refuses writes (docs/operating.md).
+Promise: an index never changes an answer, and a group whose old documents break a unique index refuses writes (docs/operate/runbooks.md).
 
 Cause: `redefine` (crates/shard/src/serve/define.rs) keeps an index's state by its id. The index was ready, so it is taken for unique with no trial.
 

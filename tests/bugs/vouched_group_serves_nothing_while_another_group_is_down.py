@@ -4,7 +4,7 @@ g0 and g1 each lose two disks. Meanwhile someone shards an emptied collection of
 vouches for g0, whose disk is current, and `cluster status` shows it well. But until g1 is back too, every request to g0 times out, even for
 other collections that are wholly in g0. Format 30 served them at once.
 
-Promises: vouching brings the group back (docs/operating.md), and one group's trouble delays no request for another's data (docs/guarantees.md).
+Promises: vouching brings the group back (docs/operate/runbooks.md), and one group's trouble delays no request for another's data (docs/reference/guarantees.md).
 
 Cause: `reconcile_group` (router/src/ddl/vouching/group.rs) calls `load_same` for each collection, which finishes any change under way.
 That of `Stage::Relocating` passes receipts on to every new owner. Routers hold all routed requests to g0 until then.

@@ -4,7 +4,7 @@ A stream has been opened once, as an archiver's is. A power cut catches a transa
 current disks, and are vouched for; g1 is still down. A collection that is only in g0, and that the transaction never touched, can be neither read nor written until g1 is back.
 With CONTROL=1 no stream was ever opened, and g0 serves at once.
 
-Promises broken: P5, P40 and P55; docs/operating.md, "After a vouching": a data group needs only the catalog. It is `vouched_group_serves_nothing_while_another_group_is_down` again.
+Promises broken: P5, P40 and P55; docs/operate/runbooks.md, "After a vouching": a data group needs only the catalog. It is `vouched_group_serves_nothing_while_another_group_is_down` again.
 
 Cause: `reconcile_in`, in crates/router/src/ddl/vouching/mod.rs, awaits `resume_recording`. `turn_on`, in crates/shard/src/serve/changes.rs, begins no history until
 every earlier prepare is decided. 0.3.0 did not reconcile."""

@@ -3,7 +3,7 @@
 Two zones go, so that the catalog, g0 and g1 each lose two disks. The operator vouches for the catalog and for g0, whose disks are current. g1's survivor
 is still away. A collection that is wholly in g0 cannot be read until g1 is back. Format 30 served it at once.
 
-Promise: P40, that one group's trouble delays no request for another's data. docs/operating.md describes the wait.
+Promise: P40, that one group's trouble delays no request for another's data. docs/operate/runbooks.md describes the wait.
 
 Cause: `reconcile_group` (router/src/ddl/vouching/group.rs) first waits for `reconcile_catalog`, which needs an answer from every group.
 

@@ -5,7 +5,7 @@ as the runbook says. No application's write was given up. Yet every query that a
 If they are deleted by their keys, such queries still find them; and once the range moves back, they are wholly live again.
 
 Promise: an acknowledged write is never rolled back, moving a range changes no answer, and `_id` is unique if it is the shard key
-(docs/guarantees.md). Vouching excuses only the writes that the old disk lacks, and these deletions come after it, in another group.
+(docs/reference/guarantees.md). Vouching excuses only the writes that the old disk lacks, and these deletions come after it, in another group.
 
 Cause: g0 has forgotten that it gave the range away. When it gets the catalog's newer definition (`redefine` in
 shard/src/serve/define.rs) it starts no sweep of the keys that it no longer owns, so `hides_nothing` (shard/src/data/orphan_ranges.rs)

@@ -4,8 +4,8 @@ While one member is down, an application deletes a duplicate and builds a unique
 operator vouches for that member, as the runbook says. The deletion is given up, which is allowed. But `listIndexes` still shows
 the unique index, and from then on any duplicate is acknowledged. Nothing warns of it, and `waybill backup` exits 1.
 
-Promise: accepted unique indexes hold everywhere (docs/sharding.md); a duplicate removes a unique index everywhere (docs/indexes.md).
-Vouching excuses only the writes that it gives up (docs/guarantees.md), and these inserts come after it.
+Promise: accepted unique indexes hold everywhere (docs/develop/sharding.md); a duplicate removes a unique index everywhere (docs/develop/indexes.md).
+Vouching excuses only the writes that it gives up (docs/reference/guarantees.md), and these inserts come after it.
 
 Cause: the first request installs the catalog's newer definition (`install_definition` in shard/src/serve/define.rs), and the group
 builds the index again. That ends in `Build::Failed`, which `maintained_indexes` skips. The catalog has the index as ready,

@@ -3,7 +3,7 @@
 A cluster is upgraded from 0.3.0, and one member's disk is copied in g0 and in the catalog. The upgrade is finalised. Each group in turn then loses its disks,
 and the operator vouches for the copy. Nothing raises their versions again.
 
-Promise: P122, that finalising cannot be undone (docs/upgrading.md).
+Promise: P122, that finalising cannot be undone (docs/operate/upgrading.md).
 
 Cause: `reconcile_in` (crates/router/src/ddl/vouching/mod.rs) did not look at the version.
 

@@ -1,6 +1,6 @@
 """With `maxAdaptiveRetries=0`, a plain write that waits for a lock fails with error 462 while its driver's pool is full. A few of those have been applied.
 
-Promise broken: docs/guarantees.md, "A write outside a transaction queues for a busy document". In 0.4.0 it went on waiting.
+Promise broken: docs/reference/guarantees.md, "A write outside a transaction queues for a busy document". In 0.4.0 it went on waiting.
 
 Cause: the router sends a write back if the handshake announced `backpressure` (`place_of` in crates/wire/src/pools/mod.rs). A driver announces that even if it has been
 told to repeat nothing after an overload. The error's labels are true: the write may be sent again under its number."""

@@ -3,7 +3,7 @@
 After a disaster the operator restores Tuesday's backup into a new cluster, tries Monday's, and goes back to Tuesday's. Every write of a transaction from between
 the two is there, and its status is `OutcomeUnknown`. In the cluster that the backups were taken of, the same steps end with `committed`.
 
-Promises: P108; a commit is unknown "until an earlier backup that has it is restored in full" (docs/backups.md); "A whole restore calls its backup's commits
+Promises: P108; a commit is unknown "until an earlier backup that has it is restored in full" (docs/operate/backups.md); "A whole restore calls its backup's commits
 `committed`, whatever other restores had made of them" (CHANGELOG.md).
 
 Cause: `unmark_all` in crates/backup/src/backup/outcomes.rs does nothing unless `are_of_this_cluster`, though the marks were made here.

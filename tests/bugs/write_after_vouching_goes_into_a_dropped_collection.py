@@ -4,7 +4,7 @@ While one member is down, a collection is dropped and made again through one rou
 vouches for that member, as the runbook says. Once the group is whole again, a second router, which had used the collection earlier,
 reads the dropped documents, and acknowledges an insert. No other router ever sees that insert.
 
-Promise: an acknowledged write is never lost, and any read on any router sees it (docs/guarantees.md). Vouching excuses only
+Promise: an acknowledged write is never lost, and any read on any router sees it (docs/reference/guarantees.md). Vouching excuses only
 the writes that the old disk lacks, and this one comes after it. The drop is safe in the catalog, which lost nothing.
 
 Cause: a router learns that its route is stale only from the group, and the group has forgotten the drop. Routers discard routes

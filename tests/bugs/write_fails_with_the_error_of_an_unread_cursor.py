@@ -3,7 +3,7 @@
 The error is that of the cursor's projection, for a document 4,000 places on that the client never asks for. It has no label, so nothing
 reruns, and it blames a `$set` that divides nothing. Before 9bb76267 the transaction committed, as it does in MongoDB 8.3.
 
-Promise broken: P84. docs/compatibility.md says that a write first reads the rest of each cursor, but not that it fails in that cursor's place.
+Promise broken: P84. docs/reference/compatibility.md says that a write first reads the rest of each cursor, but not that it fails in that cursor's place.
 
 Cause: `read_cursors_to_end` in crates/router/src/read/cursor.rs passes on any error of `read_to_end`. An error of evaluation could be kept in
 the cursor, for the `getMore` that reaches it."""

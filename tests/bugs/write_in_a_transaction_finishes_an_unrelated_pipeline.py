@@ -3,7 +3,7 @@
 It looks for the first shipment with a truck that can carry it, by a `$lookup`, and inserts a booking while the cursor is still open. In MongoDB and in 0.3.0 that takes a
 few milliseconds. Now the insert first runs the join for all 20,000 shipments. With no time limit it fails after a minute with 251. This script gives the transaction ten seconds.
 
-Promise broken: a program that follows the manual of 0.3.0 keeps working unless CHANGELOG.md names the break, and it names none. Only docs/compatibility.md now says to
+Promise broken: a program that follows the manual of 0.3.0 keeps working unless CHANGELOG.md names the break, and it names none. Only docs/reference/compatibility.md now says to
 give a long cursor a limit. P84 too: MongoDB commits.
 
 Cause: 9bb76267. `Results::has_more_to_read` in crates/router/src/read/results.rs is true for every running pipeline, since "a pipeline may join any collection", though

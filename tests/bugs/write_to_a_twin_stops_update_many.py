@@ -2,7 +2,7 @@
 `updateMany` fails with code 175. It has by then updated other documents, but its reply says `n: 0, nModified: 0`. An `$inc` can
 then be neither repeated nor undone.
 
-docs/guarantees.md admits the error, but not the counts.
+docs/reference/guarantees.md admits the error, but not the counts.
 
 Cause: a document that has been written since the scan is sought again by `_id` alone, and crates/router/src/write/many.rs `follow`
 gives up on finding two. `ManyWrite::run` drops its `total` with any error."""

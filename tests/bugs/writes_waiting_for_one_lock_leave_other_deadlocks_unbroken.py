@@ -4,7 +4,7 @@ A transaction holds one document, and three dozen updates of 4 MB wait for it. I
 statements of 2 KB. Their deadlock, which used to be broken in milliseconds, lasts until one fails with error 462 after 30 s. And a plain write of 2 KB to a document
 that short transactions keep busy never gets its turn, where it used to take a tenth of a second. No fault is needed.
 
-Promises broken: a write outside a transaction gains priority after 5 s; "Requests for those documents wait, and no others do" (both in docs/guarantees.md).
+Promises broken: a write outside a transaction gains priority after 5 s; "Requests for those documents wait, and no others do" (both in docs/reference/guarantees.md).
 
 Cause: once 128 MiB are parked, `finish` in crates/shard/src/schedule/task.rs answers `Overloaded` in place of parking any request of over 1 KiB. Only parked requests
 have a place in a lock's queue, or are reviewed for deadlocks and priority (schedule/deadlock.rs), and each copy that the router sends begins afresh.

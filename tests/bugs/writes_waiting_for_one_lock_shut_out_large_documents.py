@@ -3,7 +3,7 @@
 Such a write needs no lock, and would not be parked. It gets error 462 after 30 s. It was answered at once before 58584ab2.
 With CONTROL=1 only two dozen updates wait.
 
-Promise broken: "Requests for those documents wait, and no others do" (docs/guarantees.md). docs/limits.md limits only requests "that wait in a primary".
+Promise broken: "Requests for those documents wait, and no others do" (docs/reference/guarantees.md). docs/reference/limits.md limits only requests "that wait in a primary".
 
 Cause: `reason_to_shed`, in crates/shard/src/admission/mod.rs, asks `has_room_for` of every request as it arrives. With 128 MiB parked, that refuses
 all of over 8 MiB, though half of the room is kept "so that the holders' own requests are still let in"."""

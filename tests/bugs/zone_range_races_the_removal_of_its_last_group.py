@@ -2,7 +2,7 @@
 
 In either order, the second is refused: with 177 or with 163.
 
-Promise: "The last group of a zone in use is refused" (docs/key-zones.md).
+Promise: "The last group of a zone in use is refused" (docs/operate/key-zones.md).
 
 Cause: `leave_key_zone` (router/src/ddl/key_zones.rs) lists the collections and then pulls the zone with no condition, and `set_zone_range` reads the groups only before it
 stores the range. The claims of ddl/leaving.rs order removals only among themselves.

@@ -186,7 +186,7 @@ cursor_history_hours the longest that old versions are kept for a cursor or a ba
 slow_command_ms      a router logs commands that take this long, without their values [100]
 audit_dir            this router's own directory for its audit log [/var/log/waybill/audit under systemd, D/audit/NAME with `cluster up`, or else standard error]
 audit_file_mib       each of the audit log's five categories keeps five files of this size; 0 to keep everything [32]
-auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
+auth                 deny every command unless the user's roles allow it; see docs/operate/security.md [false]
 tls                  require TLS of drivers and of HTTP callers [false]
 secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
 vmclock_device       tells a node that its machine was restored from a snapshot; if named, it must work [/dev/vmclock0, if any]
@@ -217,7 +217,7 @@ test_commands        allow fail points; never in production [false]";
     pub(crate) fn check_live(name: &str, value: Option<i64>) -> anyhow::Result<()> {
         let exists = Self::HELP.lines().skip(1).any(|line| line.split_whitespace().next() == Some(name));
         let problem =
-            if exists { "is read only when a process starts; see docs/repair.md" } else { "is not a setting" };
+            if exists { "is read only when a process starts; see docs/operate/repair.md" } else { "is not a setting" };
         ensure!(Self::LIVE.contains(&name), "{name:.64} {problem}. These can change live: {}", Self::LIVE.join(", "));
         Self::default().changed_by(&value.map(|value| (name.to_owned(), value)).into_iter().collect()).map(drop)
     }
@@ -252,7 +252,7 @@ test_commands        allow fail points; never in production [false]";
         for address in addresses.iter().filter(|address| !is_guarded && !address.ip().to_canonical().is_loopback()) {
             ensure!(
                 self.insecure_listen_anywhere,
-                "refusing to listen on {address}, which is beyond loopback, without {needed} (see docs/security.md); \
+                "refusing to listen on {address}, which is beyond loopback, without {needed} (see docs/operate/security.md); \
                 to let in anyone who can reach it, give --insecure-listen-anywhere"
             );
             tracing::warn!("listening on {address} without {needed}: anyone who can reach it can read and write");

@@ -51,7 +51,7 @@ enum Command {
     /// Print the writes that a member set aside, after an operator vouched for another's old disk
     #[command(after_help = given_up::HELP)]
     GivenUp(given_up::Args),
-    /// Carry transactions' statuses over from a cluster of format 20; see docs/upgrading.md
+    /// Carry transactions' statuses over from a cluster of format 20; see docs/operate/upgrading.md
     #[command(subcommand)]
     OldStatuses(format_20::Command),
     /// Load any MongoDB-compatible server, check every answer, and audit the result

@@ -27,7 +27,7 @@ validator until `--skip-validator` named it. A partial index that no longer pars
 anyone can put such a scope in a partial filter or `customData`. The catalog's entries and users may now hold a packed field, which is a change of format.
 
 **The exit status of 1 breaks no promise.** Every document comes back, and the restore finishes. What is left out is refused as it would be from a client, by name, for a missing feature or past a limit.
-P64 lets the command exit 0 only if all was done, and an operator must not overlook a unique index that has gone. [The user's guide](../../../docs/backups.md) says so.
+P64 lets the command exit 0 only if all was done, and an operator must not overlook a unique index that has gone. [The user's guide](../../../docs/operate/backups.md) says so.
 
 ## Twins, and a shard key that no longer works
 

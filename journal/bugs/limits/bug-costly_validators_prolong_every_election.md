@@ -20,4 +20,4 @@ names `$$NOW`, and so is parsed for each document, went through batches, `update
 another refused 200 documents in a batch. There was no election, and others waited 1.4 s at most.
 
 Writing to all 40 at once after the election held up another database's write for 5.6 s. Thirty costly queries at once did the
-same, and [nothing limits those](../../../docs/security.md).
+same, and [nothing limits those](../../../docs/operate/security.md).

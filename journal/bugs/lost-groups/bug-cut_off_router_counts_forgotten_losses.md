@@ -16,7 +16,7 @@ That listing is from the route's era or a later one, so no term is needed. The r
 **Tests.** The one above, `a_router_that_is_cut_off_from_the_catalog_lets_nothing_run_again` and the script each fail if counts are compared. `a_route_that_counts_a_loss_needs_no_catalog_once_the_groups_have_been_listed` bounds the cost.
 
 **Cost.** None in a cluster that has accepted no loss. In any other, it falls on a collection that has since been made, renamed or moved. Once a router has a new route for it, each retryable write lists the groups until one listing has ended.
-If the catalog is out of reach by then, those writes wait for it: the route came from a group's copy, or in the second before the outage. That stays so however old the loss is, and [promise 5](../../../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) says so. Not measured. No format changes.
+If the catalog is out of reach by then, those writes wait for it: the route came from a group's copy, or in the second before the outage. That stays so however old the loss is, and [promise 5](../../../docs/reference/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) says so. Not measured. No format changes.
 
 ## Independent check
 

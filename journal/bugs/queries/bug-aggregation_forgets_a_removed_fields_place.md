@@ -21,7 +21,7 @@ left out a field that no stage needed, which moves it. In the rest an expression
 [that has since been mended in part](bug-copied_document_forgets_a_removed_fields_place.md).
 
 **Seeds 7001 to 7016 of the comparison**, 16,000 cases, do not give the same cases from run to run. The last run left 7 unexcused, all of kinds that
-[what differs](../../../docs/query-language.md#what-differs) or the list of what is missing admits to: four `$dateFromString` refused with 238, an expression with two faults, one with a null
+[what differs](../../../docs/reference/query-language.md#what-differs) or the list of what is missing admits to: four `$dateFromString` refused with 238, an expression with two faults, one with a null
 and a fault, and a `$sum` of 1e-7, 1 and -1, which here is exact.
 
 **Independent check.** It ran random pipelines on this build and on 8d0580a, and compared all but the order of fields. That found a new bug: a `$lookup` of a

@@ -31,7 +31,7 @@ either [for that case](../../reviews/changed-tests.md). A sharded MongoDB was no
 **Tests.** 25 cases of `crates/document/tests/golden/found.jsonl`, recorded from MongoDB, and `test_an_error_shows_no_removed_field`.
 
 28,000 random aggregations and updates that remove, copy, compare, measure and set fields ran on MongoDB, and on two groups. About 485 differed before. Two do now, and
-MongoDB agrees with both once its optimiser cannot leave a field out. Earlier batches also met [the holes that MongoDB leaves in arrays](../../../docs/query-language.md#what-differs).
+MongoDB agrees with both once its optimiser cannot leave a field out. Earlier batches also met [the holes that MongoDB leaves in arrays](../../../docs/reference/query-language.md#what-differs).
 
 **Cost.** In a run of stages that keep holes, and in an expression with `$setField`, a document that goes to an operator which is no carrier is copied once more. No expression is
 evaluated twice any longer. More pipelines have a run that ends on the router, and so begins there: those that set a field within a `$facet`'s results, or use `$setField` in a

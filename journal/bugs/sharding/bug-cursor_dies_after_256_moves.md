@@ -8,7 +8,7 @@ sharded. Growing from 60 groups to 66 makes more than that.
 **Cause.** A read of an earlier time needs the list of moves since, to know who then owned each key. The entry kept the last 256.
 
 **Fix.** It keeps those of the last 48 hours, which is as long as groups keep versions for a cursor. The entry must fit in a document, so the
-list [may take 1 MiB](../../../docs/limits.md), which is over 10,000 moves with short keys. The error now names that limit.
+list [may take 1 MiB](../../../docs/reference/limits.md), which is over 10,000 moves with short keys. The error now names that limit.
 
 **Test.** `a_cursor_outlives_hundreds_of_moves`, in `crates/router/tests/router/moves.rs`, and `past_moves_are_bounded_by_their_age_and_their_size`.
 

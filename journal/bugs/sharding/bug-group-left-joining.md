@@ -14,7 +14,7 @@ needed it from then on. But `listShards` did not show it, and `removeShard` said
 `crates/router/tests/router/foundings.rs`.
 
 **Cost.** An `addShard` that failed may take effect later. One that is only slow has its work done twice. If a joining group's nodes are gone, it must be
-[formed again](../../../docs/repair.md) before it can be removed, like any other.
+[formed again](../../../docs/operate/repair.md) before it can be removed, like any other.
 
 ## Independent check
 

@@ -15,7 +15,7 @@ a new segment and reads back all the others, a slice at each tick (`storage/src/
 
 **What cannot be done.** If power fails within those minutes, and the last frame then rots on *both* disks that held it, the write is lost unnoticed. The bytes are exactly those that a write torn on both would leave,
 which is ordinary after a power loss and must not stop the group. Only a second sync before each acknowledgement could tell them apart, and not if the same sector held both. It remains a case of
-[two lost disks](../../../docs/guarantees.md#the-fault-model).
+[two lost disks](../../../docs/reference/guarantees.md#the-fault-model).
 
 **The cost.** At most one more flush in five minutes; none while under half the reserve is free. A daily read of the log on the node's thread, 256 KiB or one frame at a time. Neither was measured.
 

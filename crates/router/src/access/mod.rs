@@ -1,4 +1,4 @@
-//! Users, their roles, and whose a session is. docs/security.md has the threat model.
+//! Users, their roles, and whose a session is. docs/operate/security.md has the threat model.
 //!
 //! Invariant: a user reaches only sessions that bear that user's tag, unless a role allows asking about others'. And no cursor or
 //! transaction outlasts a right that it rests on.

@@ -62,7 +62,7 @@ impl Admin {
             let name = GroupEntry::name_of(group);
             format!(
                 "the nodes that lead group {name} have missed a change of its members, and may lack acknowledged writes; \
-                 bring its present members back, or see docs/disasters.md"
+                 bring its present members back, or see docs/operate/disasters.md"
             )
         };
         self.is_usurped(group).then(|| usurped(group)).or_else(|| self.is_forked(group).then(forked))

@@ -27,7 +27,7 @@ const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_LOOK_PAUSE: Duration = Duration::from_millis(10);
 const UNSURE: &str = "this router was started without auth=true, and cannot reach the catalog to learn whether the cluster requires logins";
 const REFUSAL: &str = "this cluster requires logins, and this router was started without auth=true; restart it with that, \
-                       or see docs/security.md to turn logins off";
+                       or see docs/operate/security.md to turn logins off";
 
 #[derive(Default)]
 pub(super) struct Logins {

@@ -110,7 +110,7 @@ fn a_new_router_waits_for_no_particular_group() {
     }
 }
 
-/// A limit: see docs/guarantees.md. The router sees what it would in a new cluster.
+/// A limit: see docs/reference/guarantees.md. The router sees what it would in a new cluster.
 #[test]
 #[should_panic(expected = "the fork was believed")]
 fn a_fork_of_the_catalog_that_lists_no_group_is_refused() {

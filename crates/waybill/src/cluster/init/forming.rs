@@ -332,7 +332,7 @@ const EMPTIED: &str = "a member's mark shows that it has had another disk";
 fn lost(group: &Group, evidence: &str) -> String {
     format!(
         "{} has empty disks at {}, but it is not new: {evidence}. It was not founded again, since that would give up its data. \
-         Put its disks back, or see docs/disasters.md. \
+         Put its disks back, or see docs/operate/disasters.md. \
          To start over with no data at all, give the cluster another name",
         group.name,
         group.addresses().join(", ")

@@ -34,7 +34,7 @@ pub(super) const HELP: &str = r#"The topology is a TOML file:
 
 Copy OUT/MACHINE to /etc/waybill on each machine, and start the units that its `units` names. The first user, admin, gets the
 password in WAYBILL_ADMIN_PASSWORD. Keep OUT, and keep it off the servers. To add capacity, list more machines and repeat this.
-docs/deploying.md has the other keys."#;
+docs/operate/deploying.md has the other keys."#;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

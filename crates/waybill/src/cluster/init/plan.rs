@@ -99,7 +99,7 @@ impl Plan {
             "this directory is for the cluster {:?}, and a cluster cannot be renamed; give another --out",
             self.cluster
         );
-        ensure!(self.insecure == topology.insecure, "`insecure` cannot be changed here; see docs/security.md");
+        ensure!(self.insecure == topology.insecure, "`insecure` cannot be changed here; see docs/operate/security.md");
         let router = |machine: &String| {
             let known = self.routers.iter().find(|router| router.machine == *machine).cloned();
             known.unwrap_or(Endpoint { machine: machine.clone(), port: topology.router_port })

@@ -88,7 +88,7 @@ impl Remote {
             let error = error.to_string();
             if error.contains("UnknownIssuer") || error.contains("BadSignature") {
                 let remedy =
-                    "Give --out the directory that its settings came from. If that is lost, see docs/deploying.md. To start over, stop the old processes first";
+                    "Give --out the directory that its settings came from. If that is lost, see docs/operate/deploying.md. To start over, stop the old processes first";
                 return Stranger(format!("its certificate is from another authority than this directory's. {remedy}"))
                     .into();
             }
