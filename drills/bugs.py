@@ -59,7 +59,9 @@ class Bug:
         programs = [str(REPOSITORY / "target" / name / "bin") for name in ("mongodb", "mongo-tools", "prometheus")]
         environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(REPOSITORY), "MONGODB_BIN": programs[0]}
         environment["PATH"] = os.pathsep.join([environment["PATH"], *programs])
-        command = [sys.executable, SCRIPTS / f"{self.name}.py", WAYBILL]
+        environment["PYTHONPATH"] = str(SCRIPTS / "support")
+        (script,) = SCRIPTS.glob(f"*/{self.name}.py")
+        command = [sys.executable, script, WAYBILL]
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             try:
                 output, _ = process.communicate(timeout=SECONDS_EACH)

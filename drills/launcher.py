@@ -1,6 +1,6 @@
 """A cluster of processes on this machine, driven only through `waybill cluster` and signals.
 
-The tests (tests/harness.py), the scripts of bugs (tests/bugs/_cluster.py) and the drills (drills/cluster.py) all build
+The tests (tests/harness.py), the scripts of bugs (tests/bugs/support/_cluster.py) and the drills (drills/cluster.py) all build
 on this. Each adds only its own settings, how long it waits, and what it checks at the end.
 """
 

@@ -1,7 +1,7 @@
 """Cuts the power of real file systems under a busy cluster, again and again, and audits every acknowledged write.
 
 It exits 0 if nothing acknowledged was lost and every group came back by itself, 1 if not, and 2 if it could not tell.
-WAYBILL_PORT picks the port. It needs root; tests/bugs/_power.py says how a cut is staged. Write buffers and the log are
+WAYBILL_PORT picks the port. It needs root; tests/bugs/support/_power.py says how a cut is staged. Write buffers and the log are
 small, so that flushes, compactions, truncations and the reuse of log files are all under way at each cut.
 """
 

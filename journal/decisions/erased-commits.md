@@ -3,7 +3,7 @@
 *2027-01-08 · backups · current*
 
 **The problem.** `restore --drop` into the cluster that was backed up left the groups' ledgers as they were. So a transaction whose writes had just been erased was `committed`,
-its repeated commit was acknowledged, and a retryable write's retry was answered from its receipt. [A script](../../tests/bugs/restore_in_place_calls_erased_transactions_committed.py) showed the first, every time.
+its repeated commit was acknowledged, and a retryable write's retry was answered from its receipt. [A script](../../tests/bugs/backups/restore_in_place_calls_erased_transactions_committed.py) showed the first, every time.
 
 **What to say.** `aborted` would be false wherever the transaction also wrote to a collection that the restore left alone, and a ledger has one bit for a number, with no collection and no time.
 So the answer is `OutcomeUnknown`, for every commit that the backup lacks, if the restore replaces anything. One that replaces nothing changes nothing.

@@ -43,7 +43,7 @@ Every property holds in their 31,842 states. Each of five rules breaks one when 
 - *The catalog's own group has no witness but running routers.* One that starts meanwhile follows a fork of the catalog until a sound member is heard. What it wrote there is set aside.
   Two more witnesses were weighed, and neither was built:
   - *A router's list of five addresses, against a membership of three.* `waybill cluster grow` lists five before the catalog has grown, and the manual lets operators update the list when they like. So it would stop sound routers, and miss others.
-  - *Data nodes that keep the catalog's latest membership.* It is not enough for them to refuse requests: [the script](../../tests/bugs/new_router_follows_the_catalogs_replaced_machine.py)'s read is as wrong with every data node paused, since the fork knows no such collection.
+  - *Data nodes that keep the catalog's latest membership.* It is not enough for them to refuse requests: [the script](../../tests/bugs/replication/new_router_follows_the_catalogs_replaced_machine.py)'s read is as wrong with every data node paused, since the fork knows no such collection.
     A new router would have to hear from some data node before it served anything. That takes a gated message each way, a stored copy, and a rule for a catalog that is vouched for or formed again. It would leave only a fork that knows no group which answers, so it is the fix to try. [It has since been built](witnesses-of-the-catalog.md).
 - *Old machines whose names were taken, with an old disk of the latest membership.* No membership has changed, so routers cannot tell. To the group it is a reboot beside one lost disk, and so it is
   [the case of two lost disks](unavoidable.md#two-of-a-groups-three-disks-are-lost-while-the-third-lags).

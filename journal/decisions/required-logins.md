@@ -2,7 +2,7 @@
 
 *2027-01-10 · security · current*
 
-**The problem.** The manual said to give `auth=true` to *every* router. A review pointed out that this warning stood for a leak: one that lacked it served everyone, and nothing said so. [A script](../../tests/bugs/router_without_auth_serves_everyone.py) reads a document that way.
+**The problem.** The manual said to give `auth=true` to *every* router. A review pointed out that this warning stood for a leak: one that lacked it served everyone, and nothing said so. [A script](../../tests/bugs/security/router_without_auth_serves_everyone.py) reads a document that way.
 
 **The design** (`router/routing/logins.rs`). A router with `auth` makes a record in the catalog. One without it reads that before anything else there, and twice a second afterwards. Once it has found the record it fails every command with error 13, and `/ready` too.
 It fails `hello` as well, so drivers use the other routers, and one that has no other shows the reason.

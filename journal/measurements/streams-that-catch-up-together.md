@@ -2,7 +2,7 @@
 
 *2027-01-09 · performance · record*
 
-[The script](../../tests/bugs/streams_that_catch_up_together_stop_the_group.py) leaves 1,000 filtered streams 30 MB behind, and all were still behind when it ended after 25 s. Given longer, **they all catch up.**
+[The script](../../tests/bugs/limits/streams_that_catch_up_together_stop_the_group.py) leaves 1,000 filtered streams 30 MB behind, and all were still behind when it ended after 25 s. Given longer, **they all catch up.**
 
 | Streams | The whole run, with the cluster's start and the load | Another client's slowest write |
 |--:|--:|--:|

@@ -48,4 +48,4 @@ On 1641437c the first two trials leave C with all 100 documents. But that fix ca
 | 488c83e0 | `numbers` is stricter. `flood` is **looser**, by up to 10 s for a group that the wave before had filled; its own tests show that bound |
 | ca40cd69 | Both scripts are stricter. The second would still pass if no round left the index both sharded and unique |
 
-**Afterwards.** The planned switch that is run again was fixed: a stop's serial now ends with a mark of its standby. [Its script](../../tests/bugs/planned_switch_that_is_run_again_stops_at_a_drop.py) fails on 1641437c and passes since. That fix has had no independent check.
+**Afterwards.** The planned switch that is run again was fixed: a stop's serial now ends with a mark of its standby. [Its script](../../tests/bugs/backups/planned_switch_that_is_run_again_stops_at_a_drop.py) fails on 1641437c and passes since. That fix has had no independent check.

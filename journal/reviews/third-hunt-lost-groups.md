@@ -12,7 +12,7 @@ What was proved has a page of its own, or a section in the page of the fix that 
 - **A repeat of `WriteOff` that arrives once the successor serves.** A group heeds it once for each founding, and none goes on to that group's own successor.
 - **A rename or a drop that waits for a lost group.** The catalog decides those, and the successor is merely told.
 
-**What cannot be mended.** A transaction or a retryable write that ran only in the lost group is lost with it, status and all: no other group ever knew of it. It is `aborted` afterwards, [even if its writes had moved](../../tests/bugs/lost_group_calls_its_commits_aborted.py).
+**What cannot be mended.** A transaction or a retryable write that ran only in the lost group is lost with it, status and all: no other group ever knew of it. It is `aborted` afterwards, [even if its writes had moved](../../tests/bugs/lost-groups/lost_group_calls_its_commits_aborted.py).
 
 **A catalog that is vouched for, and forgets a loss,** was staged later. It lists the lost group again, so the successor is a stranger until the loss is accepted a second time, and that records the old numbers afresh.
 No retry runs again and no commit is called aborted, before or after: `a_loss_that_a_vouched_catalog_has_forgotten_lets_nothing_run_again_or_be_called_aborted`.

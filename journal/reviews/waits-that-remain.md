@@ -146,8 +146,8 @@ Two more [follow lost disks](#after-lost-disks), and have tests in place of scri
 
 | Script | What would end the wait |
 |---|---|
-| [`dropped_name_waits_for_its_old_group`](../../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
-| [`move_waits_for_a_pin_in_another_range`](../../tests/bugs/move_waits_for_a_pin_in_another_range.py) | A pin now holds only the shard keys that its read covered, but a new primary does not know them. The prepare record would have to. |
+| [`dropped_name_waits_for_its_old_group`](../../tests/bugs/catalog/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
+| [`move_waits_for_a_pin_in_another_range`](../../tests/bugs/sharding/move_waits_for_a_pin_in_another_range.py) | A pin now holds only the shard keys that its read covered, but a new primary does not know them. The prepare record would have to. |
 
 ## The ten seconds in the chaos drill
 

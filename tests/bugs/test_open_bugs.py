@@ -77,7 +77,7 @@ class TestBugs:
 
 
 def test_every_script_is_listed():
-    scripts = {path.stem for path in SCRIPTS.glob("[a-z]*.py")} - {Path(__file__).stem}
+    scripts = [path.stem for path in SCRIPTS.rglob("[a-z]*.py") if path != Path(__file__)]
     assert sorted(bug.name for bug in Bug.all()) == sorted(scripts)
 
 

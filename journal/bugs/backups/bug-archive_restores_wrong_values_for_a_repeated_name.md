@@ -10,4 +10,4 @@
 
 **Fix.** The same.
 
-**Test.** `test_fields_that_share_a_name_come_back_as_they_were` in `tests/test_archive_health.py`, the tests in `archive/update.rs`, and [the script](../../../tests/bugs/archive_restores_wrong_values_for_a_repeated_name.py).
+**Test.** `test_fields_that_share_a_name_come_back_as_they_were` in `tests/test_archive_health.py`, the tests in `archive/update.rs`, and [the script](../../../tests/bugs/backups/archive_restores_wrong_values_for_a_repeated_name.py).

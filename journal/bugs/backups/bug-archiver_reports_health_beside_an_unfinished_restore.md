@@ -16,4 +16,4 @@ Archives of format 30 have no such objects, so only a restore finds theirs.
 
 **Cost.** One small object for each such segment.
 
-**Test.** `test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/archiver_reports_health_beside_an_unfinished_restore.py).
+**Test.** `test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/backups/archiver_reports_health_beside_an_unfinished_restore.py).

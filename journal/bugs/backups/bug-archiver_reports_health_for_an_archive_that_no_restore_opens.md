@@ -17,4 +17,4 @@ dozens of requests in a row by the end of a day.
 
 **Cost.** Up to 67 more requests and 250 ms for each segment. By arithmetic, a round takes about two hours when the base is a day old, so the loss of a single chunk can go unseen for that long.
 
-**Test.** `test_an_archiver_makes_up_for_what_its_store_loses` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/archiver_reports_health_for_an_archive_that_no_restore_opens.py).
+**Test.** `test_an_archiver_makes_up_for_what_its_store_loses` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/backups/archiver_reports_health_for_an_archive_that_no_restore_opens.py).

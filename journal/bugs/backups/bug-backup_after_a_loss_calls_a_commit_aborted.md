@@ -10,7 +10,7 @@ The cluster was then backed up and restored elsewhere. There the status was `abo
 **Fix.** It lists those too, as possible, each standing for its session's lower numbers (`describe_lost` in `router/src/outcomes.rs`). They cover every write that is left, since a number follows its document.
 A blind bucket needs nothing more: a restored cluster speaks only of the writes that it has.
 
-**Tests.** `a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group` in `crates/router/tests/router/losses.rs`, which fails without the fix; and [the script](../../../tests/bugs/backup_after_a_loss_calls_a_commit_aborted.py).
+**Tests.** `a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group` in `crates/router/tests/router/losses.rs`, which fails without the fix; and [the script](../../../tests/bugs/backups/backup_after_a_loss_calls_a_commit_aborted.py).
 
 **Cost.** Such a backup has a few more small documents for each session of before the loss. Where it is restored, such a session's aborted IDs of that time are unknown, even if they had been called `aborted`.
 The documents have a new field, which an older router passes over. A backup of another cluster takes one more request.

@@ -10,4 +10,4 @@
 
 **Fix.** They pass over it, as pruning does, and the archiver takes a new base. `latest` is still refused until then, since an older time is not what was asked for.
 
-**Test.** `test_damage_beside_a_later_base_spares_earlier_times` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/damaged_segment_refuses_restores_that_do_not_need_it.py).
+**Test.** `test_damage_beside_a_later_base_spares_earlier_times` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/backups/damaged_segment_refuses_restores_that_do_not_need_it.py).

@@ -10,4 +10,4 @@
 
 **Fix.** Each group keeps a log of its changed blocks: see [the decision](../../decisions/following-the-ledgers.md).
 
-**Test.** `tests/test_archived_outcomes.py` and `outcome_logs.rs` among the router's tests, which count blocks, and [the script](../../../tests/bugs/each_segment_of_an_archive_lists_the_whole_ledger.py), which counts bytes.
+**Test.** `tests/test_archived_outcomes.py` and `outcome_logs.rs` among the router's tests, which count blocks, and [the script](../../../tests/bugs/backups/each_segment_of_an_archive_lists_the_whole_ledger.py), which counts bytes.

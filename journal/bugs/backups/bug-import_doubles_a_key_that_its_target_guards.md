@@ -18,4 +18,4 @@ A file of digests would bound the memory, but `--stop-on-error` needs its answer
 **What it costs.** A look-up for each key of a refused document, and an insert for each set of sharers. If an application changes a holder in any way, that key's later duplicates are reported and not loaded.
 Sharers are named for a document and not for a key. So a sharer that an application gives *another* key of that document, between the look-up and the insert, would excuse that key too.
 
-**Test.** `test_an_import_keeps_its_dumps_duplicates_but_doubles_no_key_of_an_application` and `test_an_import_doubles_no_key_that_is_taken_without_a_new_document` in `tests/test_import_replacing.py`, and [the script](../../../tests/bugs/import_doubles_a_key_that_its_target_guards.py).
+**Test.** `test_an_import_keeps_its_dumps_duplicates_but_doubles_no_key_of_an_application` and `test_an_import_doubles_no_key_that_is_taken_without_a_new_document` in `tests/test_import_replacing.py`, and [the script](../../../tests/bugs/backups/import_doubles_a_key_that_its_target_guards.py).

@@ -10,4 +10,4 @@
 
 **Fix.** The same.
 
-**Test.** `test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place` in `tests/test_tools_lose_nothing.py`, and [the script](../../../tests/bugs/interrupted_restore_cannot_carry_on_after_one_deletion.py).
+**Test.** `test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place` in `tests/test_tools_lose_nothing.py`, and [the script](../../../tests/bugs/backups/interrupted_restore_cannot_carry_on_after_one_deletion.py).

@@ -16,4 +16,4 @@ From the loss until the restore, a status is still `committed`.
 
 The runbook's test had asserted the false status, and now asserts `OutcomeUnknown`.
 
-**Test.** `test_only_the_transactions_between_the_backup_and_the_loss_become_unknown` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_leaves_half_of_a_transaction_called_committed.py).
+**Test.** `test_only_the_transactions_between_the_backup_and_the_loss_become_unknown` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_leaves_half_of_a_transaction_called_committed.py).

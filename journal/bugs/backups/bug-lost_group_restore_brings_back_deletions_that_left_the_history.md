@@ -11,4 +11,4 @@
 **Fix.** It refuses before it changes anything, and asks again before each batch. The documents must stay within reach, so `--ignore-missing-deletions` goes on. That replaces the special refusal of a second backup,
 which `--collection` overrode, and the mere warning for a loss that 0.3.0 had accepted.
 
-**Test.** `test_a_repair_refuses_to_begin_if_deletions_have_passed_out_of_the_history` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_brings_back_deletions_that_left_the_history.py).
+**Test.** `test_a_repair_refuses_to_begin_if_deletions_have_passed_out_of_the_history` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_brings_back_deletions_that_left_the_history.py).

@@ -10,4 +10,4 @@
 
 **Fix.** `_id`s, live or deleted, are filed under the live collection's collation; see [the decision](../../decisions/what-a-lost-groups-restore-knows.md).
 
-**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_doubles_a_caseless_id.py).
+**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_doubles_a_caseless_id.py).

@@ -17,4 +17,4 @@ A refused document is looked up again, and is retried if it has gained a sharer.
 - A second look-up after the insert leaves the duplicate if the restore is killed between them.
 - Naming every holder makes a key with *n* old duplicates cost *n*² bytes.
 
-**Test.** `test_a_repair_doubles_no_key_that_changes_hands_after_its_look_up` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.py).
+**Test.** `test_a_repair_doubles_no_key_that_changes_hands_after_its_look_up` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.py).

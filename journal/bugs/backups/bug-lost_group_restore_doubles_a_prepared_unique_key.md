@@ -13,4 +13,4 @@ who holds each of its keys, and uses `allowTwins` only if the backup has that ho
 
 **What was left.** For those refused documents, and a capped collection's, the look-up and the insert were two steps. [A later fix](bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) has the group check the look-up's result.
 
-**Test.** `test_a_repair_gives_no_key_to_a_second_document_but_keeps_the_backups_duplicates` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_doubles_a_prepared_unique_key.py).
+**Test.** `test_a_repair_gives_no_key_to_a_second_document_but_keeps_the_backups_duplicates` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_doubles_a_prepared_unique_key.py).

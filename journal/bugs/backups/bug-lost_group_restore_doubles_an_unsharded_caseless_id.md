@@ -10,4 +10,4 @@
 
 **Fix.** A collection with a collation [is looked through first](bug-lost_group_restore_doubles_a_caseless_id.md), sharded or not, at the cost of a lookup of each lost `_id`. Doing without `allowTwins` would have lost a capped collection's order.
 
-**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_doubles_an_unsharded_caseless_id.py).
+**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_doubles_an_unsharded_caseless_id.py).

@@ -12,4 +12,4 @@
 
 **Left.** A collection that was restored and then renamed has neither the name nor the identity. The command warns that it is not in the backup.
 
-**Test.** [The script](../../../tests/bugs/lost_group_restore_in_a_restored_cluster_calls_half_committed.py), and `test_a_repair_in_a_restored_cluster_does_too`.
+**Test.** [The script](../../../tests/bugs/backups/lost_group_restore_in_a_restored_cluster_calls_half_committed.py), and `test_a_repair_in_a_restored_cluster_does_too`.

@@ -10,4 +10,4 @@
 
 **Fix.** It is named, and the command exits 1. The cost is that every document which really has moved out of the lost ranges is named too; see [the decision](../../decisions/what-a-lost-groups-restore-knows.md).
 
-**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_skips_a_document_whose_twin_is_newer.py).
+**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_skips_a_document_whose_twin_is_newer.py).

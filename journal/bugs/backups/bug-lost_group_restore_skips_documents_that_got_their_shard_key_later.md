@@ -11,4 +11,4 @@
 **Fix.** Where a shard key can change, every other document of the backup is looked up too. One that is nowhere, with no deletion on record, is named, and the
 command exits 1. It is not put back, since a healthy group may have deleted it; see [the decision](../../decisions/what-a-lost-groups-restore-knows.md). It costs a lookup of each `_id` of such a collection.
 
-**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/lost_group_restore_skips_documents_that_got_their_shard_key_later.py).
+**Test.** `test_a_repair_names_what_may_be_lost_and_doubles_nothing` in `tests/test_lost_group_restore.py`, and [the script](../../../tests/bugs/backups/lost_group_restore_skips_documents_that_got_their_shard_key_later.py).

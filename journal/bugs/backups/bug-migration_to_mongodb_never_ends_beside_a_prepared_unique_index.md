@@ -10,4 +10,4 @@
 
 **Fix.** In MongoDB the index is made without it, and the cut-over sets it after the comparison. A migration that was stuck makes the index again, and goes on. It costs one `collMod` for each such index.
 
-**Test.** [The script](../../../tests/bugs/migration_to_mongodb_never_ends_beside_a_prepared_unique_index.py), which `make test` runs. It now also checks that the target ends with `prepareUnique`.
+**Test.** [The script](../../../tests/bugs/backups/migration_to_mongodb_never_ends_beside_a_prepared_unique_index.py), which `make test` runs. It now also checks that the target ends with `prepareUnique`.

@@ -10,4 +10,4 @@
 
 **Fix.** `Store::create` tries ten times, with pauses that double. Each try has the same bytes and the same condition, so one that meets an earlier copy knows it for its own. A directory's errors are not retried.
 
-**Test.** `an_upload_that_is_not_answered_is_repeated_and_tells_its_own_copy_from_a_rivals` in `store.rs`, and [the script](../../../tests/bugs/one_reset_upload_begins_a_base_again.py).
+**Test.** `an_upload_that_is_not_answered_is_repeated_and_tells_its_own_copy_from_a_rivals` in `store.rs`, and [the script](../../../tests/bugs/backups/one_reset_upload_begins_a_base_again.py).

@@ -18,4 +18,4 @@ A gap at the first refusal would cost a base for a router's moment of overload.
 
 **Cost.** None was measured.
 
-**Test.** `test_an_update_whose_description_would_be_too_large_is_streamed_and_archived` and the two after it in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/one_update_stops_the_archive_for_good.py).
+**Test.** `test_an_update_whose_description_would_be_too_large_is_streamed_and_archived` and the two after it in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/backups/one_update_stops_the_archive_for_good.py).

@@ -15,4 +15,4 @@ In an older archive, a path is followed if only one of the fields suits it. Othe
 
 **Cost.** Two more passes over the names of each changed level, while changes are recorded. Not measured.
 
-**Test.** `test_fields_that_share_a_name_come_back_as_they_were` in `tests/test_archive_health.py`, the tests in `archive/update.rs`, and [the script](../../../tests/bugs/repeated_name_makes_an_archive_unrestorable.py).
+**Test.** `test_fields_that_share_a_name_come_back_as_they_were` in `tests/test_archive_health.py`, the tests in `archive/update.rs`, and [the script](../../../tests/bugs/backups/repeated_name_makes_an_archive_unrestorable.py).

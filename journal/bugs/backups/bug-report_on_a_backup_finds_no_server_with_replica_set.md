@@ -17,4 +17,4 @@
 
 Until then the manual says to use `secondaryPreferred`, which runs on the backups all the same.
 
-**Test.** [The script](../../../tests/bugs/report_on_a_backup_finds_no_server_with_replica_set.py), as an expected failure.
+**Test.** [The script](../../../tests/bugs/backups/report_on_a_backup_finds_no_server_with_replica_set.py), as an expected failure.

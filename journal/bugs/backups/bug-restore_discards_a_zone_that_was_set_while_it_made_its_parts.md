@@ -8,4 +8,4 @@
 
 **Fix.** It records those that it made them by.
 
-**Test.** [The script](../../../tests/bugs/restore_discards_a_zone_that_was_set_while_it_made_its_parts.py), which `make test` runs.
+**Test.** [The script](../../../tests/bugs/backups/restore_discards_a_zone_that_was_set_while_it_made_its_parts.py), which `make test` runs.

@@ -8,4 +8,4 @@
 
 **Fix.** They are compared again before the names are closed, and before the first is opened. If they differ the run fails, and the next loads afresh. A zone that is set on a closed name after that is still missed.
 
-**Test.** [The script](../../../tests/bugs/restore_discards_zones_that_were_set_while_it_loaded.py), which `make test` runs.
+**Test.** [The script](../../../tests/bugs/backups/restore_discards_zones_that_were_set_while_it_loaded.py), which `make test` runs.

@@ -8,4 +8,4 @@
 
 **Fix.** It is redefined in place, as an import does it. One whose collation has changed, or whose `collMod` is refused, is still missing for a moment.
 
-**Test.** [The script](../../../tests/bugs/restore_drop_shows_a_redefined_view_empty.py), which `make test` runs.
+**Test.** [The script](../../../tests/bugs/backups/restore_drop_shows_a_redefined_view_empty.py), which `make test` runs.

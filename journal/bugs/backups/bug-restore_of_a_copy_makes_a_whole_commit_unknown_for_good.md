@@ -10,4 +10,4 @@
 
 **Fix.** A partial restore brings its backup's marks only if it replaces a collection. A whole one takes back, from its own commits, the marks that other backups brought. A restore that replaces reads the file of outcomes once more.
 
-**Test.** [The script](../../../tests/bugs/restore_of_a_copy_makes_a_whole_commit_unknown_for_good.py), and `test_a_backups_marks_last_only_while_its_documents_are_in_place`.
+**Test.** [The script](../../../tests/bugs/backups/restore_of_a_copy_makes_a_whole_commit_unknown_for_good.py), and `test_a_backups_marks_last_only_while_its_documents_are_in_place`.

@@ -10,4 +10,4 @@
 
 **Fix.** Users, roles and the balancer's settings come from the last segment that is surely not later than what was asked for. It costs two more reads of a listing.
 
-**Test.** `test_a_second_has_its_own_users_though_no_document_was_written_after_it` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/restore_to_a_second_takes_users_from_after_it.py).
+**Test.** `test_a_second_has_its_own_users_though_no_document_was_written_after_it` in `tests/test_archive_health.py`, and [the script](../../../tests/bugs/backups/restore_to_a_second_takes_users_from_after_it.py).

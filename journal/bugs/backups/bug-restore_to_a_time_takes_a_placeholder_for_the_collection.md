@@ -10,4 +10,4 @@
 
 **Fix.** Both [refuse a closed name](bug-archiver_reports_health_beside_an_unfinished_restore.md). A closed collection that is no placeholder can still be had from an archive, by its own name.
 
-**Test.** `test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is` in `tests/test_archive_health.py`, the test after it, and [the script](../../../tests/bugs/restore_to_a_time_takes_a_placeholder_for_the_collection.py).
+**Test.** `test_a_time_with_a_closed_name_is_neither_claimed_nor_restored_and_a_later_one_is` in `tests/test_archive_health.py`, the test after it, and [the script](../../../tests/bugs/backups/restore_to_a_time_takes_a_placeholder_for_the_collection.py).

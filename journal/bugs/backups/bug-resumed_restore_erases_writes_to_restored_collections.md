@@ -22,4 +22,4 @@ The first two tests of `tests/test_lost_group_restore.py` show both.
 
 **Cost.** Three small writes for each restore.
 
-**Test.** `test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place` in `tests/test_tools_lose_nothing.py`, and [the script](../../../tests/bugs/resumed_restore_erases_writes_to_restored_collections.py).
+**Test.** `test_a_restore_that_is_carried_on_makes_good_its_parts_and_keeps_what_is_in_place` in `tests/test_tools_lose_nothing.py`, and [the script](../../../tests/bugs/backups/resumed_restore_erases_writes_to_restored_collections.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Another cluster's backup is taken out of every mark that was made here. Those that it brings itself stay.
 
-**Test.** [The script](../../../tests/bugs/whole_restore_into_a_new_cluster_leaves_its_commits_unknown.py), which `make test` runs.
+**Test.** [The script](../../../tests/bugs/backups/whole_restore_into_a_new_cluster_leaves_its_commits_unknown.py), which `make test` runs.

@@ -3,7 +3,7 @@
 *2027-01-05 · catalog · fixed*
 
 **How it showed.** A retryable update failed, and changed nothing. Its collection was dropped, and a retry got the same error. `transactionStatus` then said `committed`, where it would have said `aborted`.
-[The script](../../../tests/bugs/failed_write_is_called_committed_after_a_drop.py) shows it. A paused copy that had found no collection did the same, after another copy had failed in a new one.
+[The script](../../../tests/bugs/catalog/failed_write_is_called_committed_after_a_drop.py) shows it. A paused copy that had found no collection did the same, after another copy had failed in a new one.
 
 **Cause.** A write to a missing collection leaves a miss in every group. An error in one of them outranks those, but each had already counted its miss as a statement that was applied.
 

@@ -3,7 +3,7 @@
 *2027-01-05 · catalog · fixed*
 
 **How it showed.** If one of a collection's groups lost its primary just after a rename had heard from it, the healthy groups served neither name until it was back.
-This was what was left of [an earlier bug](bug-rename_spreads_an_outage.md). [The script](../../../tests/bugs/rename_waits_for_a_group_that_fails_late.py) shows it.
+This was what was left of [an earlier bug](bug-rename_spreads_an_outage.md). [The script](../../../tests/bugs/catalog/rename_waits_for_a_group_that_fails_late.py) shows it.
 
 **Cause.** The catalog decided a rename before its groups had stopped serving the old name. It could then be neither finished nor called off.
 

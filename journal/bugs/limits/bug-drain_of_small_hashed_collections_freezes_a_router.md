@@ -10,4 +10,4 @@
 
 **Fix.** A round counts the samples in each range by bisection, about 13 keys for a range. They are made only when a cut is chosen. The round also gives way between collections.
 
-**Test.** `expected_samples_are_counted_without_being_made` (catalog) for the counts, and [the script](../../../tests/bugs/drain_of_small_hashed_collections_freezes_a_router.py).
+**Test.** `expected_samples_are_counted_without_being_made` (catalog) for the counts, and [the script](../../../tests/bugs/limits/drain_of_small_hashed_collections_freezes_a_router.py).

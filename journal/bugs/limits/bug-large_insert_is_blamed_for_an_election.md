@@ -4,7 +4,7 @@
 
 **Found by** the independent check of overload, 2027-01-09.
 
-**How it showed.** An insert of 16 MiB was waiting for its backups when the primary was killed. It failed with `RequestStoppedPrimary`, which drivers do not retry. [The script](../../../tests/bugs/large_insert_is_blamed_for_an_election.py) shows it.
+**How it showed.** An insert of 16 MiB was waiting for its backups when the primary was killed. It failed with `RequestStoppedPrimary`, which drivers do not retry. [The script](../../../tests/bugs/limits/large_insert_is_blamed_for_an_election.py) shows it.
 
 **Cause.** The watchdog suspects any job of 200 ms, and never took that back.
 

@@ -3,7 +3,7 @@
 *2027-01-05 · limits · fixed*
 
 **How it showed.** A user with `readWrite` sent 1,000 retryable `findAndModify` commands that returned one document of 15 MiB, each in a session of its own, and then renamed one empty collection over another.
-The group had 9 elections. [The script](../../../tests/bugs/large_receipts_depose_a_primary.py) shows it. With 200 sessions and a move there was none.
+The group had 9 elections. [The script](../../../tests/bugs/limits/large_receipts_depose_a_primary.py) shows it. With 200 sessions and a move there was none.
 
 **Cause.** A session's row holds its last receipt. `sessions_from` passed over up to 2,000 rows in a turn, whatever their size. Renames, moves and the sweep of idle sessions all use it.
 

@@ -4,7 +4,7 @@
 
 **Found by** the independent check of overload, 2027-01-09.
 
-**How it showed.** The commit of 62 MB, within every limit, caused an election and failed. [The script](../../../tests/bugs/large_transaction_deposes_its_primary.py) shows it.
+**How it showed.** The commit of 62 MB, within every limit, caused an election and failed. [The script](../../../tests/bugs/limits/large_transaction_deposes_its_primary.py) shows it.
 So did pymongo's `test_transaction_starts_with_batched_write`, on a busy machine.
 
 | Cause | Fix |

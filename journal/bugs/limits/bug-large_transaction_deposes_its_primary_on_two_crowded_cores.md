@@ -38,4 +38,4 @@ In a fourth, two members were waiting for the disk. The router also tried a slow
 **Cost.** Where all members are crowded, a primary that gets next to no processor keeps the lead for up to five seconds a turn. No format changes.
 
 **Tests.** `a_thread_that_waits_for_a_processor_is_spoken_for_if_its_backups_are_crowded_too`, `a_blind_flush_copies_little_of_a_large_message`,
-and [the script](../../../tests/bugs/large_transaction_deposes_its_primary_on_two_crowded_cores.py), as an expected failure. The timing of a sync has no test of its own.
+and [the script](../../../tests/bugs/limits/large_transaction_deposes_its_primary_on_two_crowded_cores.py), as an expected failure. The timing of a sync has no test of its own.

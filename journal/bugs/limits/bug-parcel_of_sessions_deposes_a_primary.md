@@ -3,7 +3,7 @@
 *2027-01-05 · limits · fixed*
 
 **How it showed.** 200 sessions each had a receipt of 15 MiB in one group, and a later small write in another. A move of an empty range from the second to the first deposed the first's primary.
-[The script](../../../tests/bugs/parcel_of_sessions_deposes_a_primary.py) shows it.
+[The script](../../../tests/bugs/limits/parcel_of_sessions_deposes_a_primary.py) shows it.
 
 **Cause.** The parcel was small, but the recipient read and stored again every session that it named, in one turn.
 

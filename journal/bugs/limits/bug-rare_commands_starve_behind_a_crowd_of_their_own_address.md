@@ -14,5 +14,5 @@ Letting all kinds take turns was not built. It would give a crowd's minor kinds 
 
 **Cost.** A rare kind of transaction that goes on to a full group now gets in four at a time, where it waited in line. Two of the router's tests that want transactions to wait therefore start more of them.
 
-**Tests.** [The script](../../../tests/bugs/rare_commands_starve_behind_a_crowd_of_their_own_address.py), in which a read waited 3.5 s before the fix, and
+**Tests.** [The script](../../../tests/bugs/limits/rare_commands_starve_behind_a_crowd_of_their_own_address.py), in which a read waited 3.5 s before the fix, and
 `a_rare_kind_of_command_passes_a_crowd_of_its_own_tenant_even_after_it_has_found_the_reserve_in_use`.

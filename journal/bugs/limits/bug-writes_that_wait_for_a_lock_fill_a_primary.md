@@ -4,7 +4,7 @@
 
 **Found by** the independent check of overload, 2027-01-09.
 
-**How it showed.** While a transaction held a document, 600 clients each sent an update of it with 4 MB of data. The primary grew to 2.5 GiB. [The script](../../../tests/bugs/writes_that_wait_for_a_lock_fill_a_primary.py) shows it.
+**How it showed.** While a transaction held a document, 600 clients each sent an update of it with 4 MB of data. The primary grew to 2.5 GiB. [The script](../../../tests/bugs/limits/writes_that_wait_for_a_lock_fill_a_primary.py) shows it.
 
 **Cause.** Admission counted parked requests, and not their bytes. Such a write has staged nothing, so the overlay's limit missed it too.
 

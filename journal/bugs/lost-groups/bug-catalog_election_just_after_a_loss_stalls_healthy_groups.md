@@ -3,7 +3,7 @@
 *2027-01-09 · lost-groups · fixed*
 
 **Found by** the independent check of the fixes to statuses, 2027-01-09. If the catalog lost its primary within a second of a loss being accepted, retryable writes and transactions in every group waited for it.
-[The script](../../../tests/bugs/catalog_election_just_after_a_loss_stalls_healthy_groups.py) shows it.
+[The script](../../../tests/bugs/lost-groups/catalog_election_just_after_a_loss_stalls_healthy_groups.py) shows it.
 
 **Cause.** A router that has heard of a loss needs the loss watermarks for each of those. It heard first, and read them up to a second later.
 

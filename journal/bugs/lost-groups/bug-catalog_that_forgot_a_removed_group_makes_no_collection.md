@@ -14,4 +14,4 @@
 
 **Left.** If every router has restarted and the nodes are stopped, it looks like any group that is down. Start them, or accept its loss and remove it.
 
-**Test.** [The script](../../../tests/bugs/catalog_that_forgot_a_removed_group_makes_no_collection.py), and `a_catalog_that_forgot_a_removal_records_it_again`.
+**Test.** [The script](../../../tests/bugs/lost-groups/catalog_that_forgot_a_removed_group_makes_no_collection.py), and `a_catalog_that_forgot_a_removal_records_it_again`.

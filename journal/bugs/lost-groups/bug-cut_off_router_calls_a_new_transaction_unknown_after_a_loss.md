@@ -8,4 +8,4 @@
 
 **Fix.** It closes the connection then, as when a claim cannot be heard. That promises nothing, and a driver runs the work again.
 
-**Test.** [The script](../../../tests/bugs/cut_off_router_calls_a_new_transaction_unknown_after_a_loss.py).
+**Test.** [The script](../../../tests/bugs/lost-groups/cut_off_router_calls_a_new_transaction_unknown_after_a_loss.py).

@@ -3,7 +3,7 @@
 *2027-01-05 · lost-groups · fixed*
 
 **How it shows.** A transaction commits, and three of its session's seats are then lost, as with a cluster's only group. Its status is `OutcomeUnknown`. Its client sends a statement under the same ID,
-or an abort with no recovery token, to a router that did not run it. The status is now `aborted`, against P26. No stock driver does this. [The script](../../../tests/bugs/id_used_again_after_a_loss_is_called_aborted.py) shows both.
+or an abort with no recovery token, to a router that did not run it. The status is now `aborted`, against P26. No stock driver does this. [The script](../../../tests/bugs/lost-groups/id_used_again_after_a_loss_is_called_aborted.py) shows both.
 
 **Cause.** [A seat shows that an ID is new](bug-only_groups_loss_calls_its_commits_aborted.md) by having heard it claimed since the loss. A claim that was delayed across the whole loss could mislead it too; that was not staged.
 

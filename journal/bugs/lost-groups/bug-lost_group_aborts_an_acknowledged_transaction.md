@@ -44,9 +44,9 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 
 **Found.** Each takes the loss of all of a group's disks, and a wrong answer follows about data that is left.
 
-- [Half of a transaction](../../../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it.** It is [fixed](bug-lost_refusal_commits_half_of_a_transaction.md).
-- [A retry applies twice](../../../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. It is [fixed](bug-retry_applies_twice_once_its_receipt_is_lost.md).
-- [A commit that only the lost group knew of reads `aborted`](../../../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. It is [fixed](bug-lost_group_calls_its_commits_aborted.md).
+- [Half of a transaction](../../../tests/bugs/lost-groups/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it.** It is [fixed](bug-lost_refusal_commits_half_of_a_transaction.md).
+- [A retry applies twice](../../../tests/bugs/lost-groups/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. It is [fixed](bug-retry_applies_twice_once_its_receipt_is_lost.md).
+- [A commit that only the lost group knew of reads `aborted`](../../../tests/bugs/lost-groups/lost_group_calls_its_commits_aborted.py), even if its writes had moved. It is [fixed](bug-lost_group_calls_its_commits_aborted.md).
 
 **Mended later.** With an early token, an abort that was reported could still commit in a third group, if the token's groups and the one that refused were all lost before it heard. Now the group that voted first
 is the last to be told (`Ballot::aborts_last`), so such an abort takes one more round, and holds that group's locks through an election in the others. `an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks` failed before.

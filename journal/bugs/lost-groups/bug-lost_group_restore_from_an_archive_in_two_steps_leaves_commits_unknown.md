@@ -8,4 +8,4 @@
 
 **Fix.** They name it by its time. The two steps must give the same one.
 
-**Test.** [The script](../../../tests/bugs/lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.py).
+**Test.** [The script](../../../tests/bugs/lost-groups/lost_group_restore_from_an_archive_in_two_steps_leaves_commits_unknown.py).

@@ -8,4 +8,4 @@
 
 **Fix.** It asks what a claim asks: whether the number may be an earlier transaction's. So none that was let run after the loss is marked.
 
-**Test.** [The script](../../../tests/bugs/lost_group_restore_makes_later_commits_unknown.py), which needs a build of 0.3.0.
+**Test.** [The script](../../../tests/bugs/lost-groups/lost_group_restore_makes_later_commits_unknown.py), which needs a build of 0.3.0.

@@ -5,7 +5,7 @@
 **How it showed.** A write took a document from one group to another. The recipient prepared it, and the document's own group aborted it. Before the recipient had heard of that, which usually takes a second or less,
 the document was written again in its own group, and that group lost all its disks. Once the loss was accepted the first write committed in the recipient, with the document as it was.
 If the second write took it to a third group, it was now in two. If not, the document that was left lacked an acknowledged write, whose own group was the one that was lost.
-[The script](../../../tests/bugs/lost_refusal_copies_a_document.py) showed the first. [Random runs](../../reviews/fourth-hunt.md) met each once, among some thousands that lost a group.
+[The script](../../../tests/bugs/lost-groups/lost_refusal_copies_a_document.py) showed the first. [Random runs](../../reviews/fourth-hunt.md) met each once, among some thousands that lost a group.
 
 **Cause.** The groups that are left [cannot tell a lost refusal from a lost prepare](bug-lost_group_aborts_an_acknowledged_transaction.md), and commit. That looks like a commit whose other part
 went with the disks, unless what that part would have changed has left the group. [A move says so](bug-lost_refusal_commits_half_of_a_transaction.md), and a change of shard key did not.

@@ -12,7 +12,7 @@ Once a transaction has both begun and asked to commit there, the run covers ever
 
 A seat in the catalog would not do. A commit cannot wait for it (promise 5), so it would miss those that were made while the catalog elected.
 
-**Tests.** `after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted` and the one after it in `crates/router/tests/router/losses.rs`, which fail without the fix; and [the script](../../../tests/bugs/only_groups_loss_calls_its_commits_aborted.py).
+**Tests.** `after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted` and the one after it in `crates/router/tests/router/losses.rs`, which fail without the fix; and [the script](../../../tests/bugs/lost-groups/only_groups_loss_calls_its_commits_aborted.py).
 
 **Cost.** A seat's row grows by two small fields. After such a loss, a status of `aborted` takes one more round. The row, the catalog's old numbers and the new `FetchClaims` change the format.
 

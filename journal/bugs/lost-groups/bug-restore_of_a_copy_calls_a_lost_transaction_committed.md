@@ -8,4 +8,4 @@
 
 **Fix.** After any loss it stores them only as `spared`.
 
-**Test.** [The script](../../../tests/bugs/restore_of_a_copy_calls_a_lost_transaction_committed.py).
+**Test.** [The script](../../../tests/bugs/lost-groups/restore_of_a_copy_calls_a_lost_transaction_committed.py).

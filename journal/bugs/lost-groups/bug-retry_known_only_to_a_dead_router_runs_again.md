@@ -33,4 +33,4 @@ and it changes every write and every loss in a cluster of one group, which no fa
 meanwhile, and in the other it was not yet sent. Every disk and process that is left is the same in both, and so is the request that then arrives: a driver does not mark a retry.
 It must be refused in the first story, and served in the second, or no new session could ever write.
 
-**Test.** [The script](../../../tests/bugs/retry_known_only_to_a_dead_router_runs_again.py), which is expected to show it.
+**Test.** [The script](../../../tests/bugs/lost-groups/retry_known_only_to_a_dead_router_runs_again.py), which is expected to show it.

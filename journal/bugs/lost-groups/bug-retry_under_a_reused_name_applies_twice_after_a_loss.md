@@ -16,7 +16,7 @@ A router can be late to hear of the loss in two ways.
   So each group's entry counts its losses, and a creation, rename, move, relocation or removal stores the sum in the collection's entry. If that is not 0, a router [lists the groups](bug-cut_off_router_counts_forgotten_losses.md) between getting the route and a retryable write.
   A forgotten name has no count, but a creation and a rename both list the groups first.
 
-**Tests.** `nor_is_one_whose_name_is_unused_or_has_another_collection` and the two after it in `router/losses.rs`, one for each part, and each fails without that part; and [the script](../../../tests/bugs/retry_under_a_reused_name_applies_twice_after_a_loss.py).
+**Tests.** `nor_is_one_whose_name_is_unused_or_has_another_collection` and the two after it in `router/losses.rs`, one for each part, and each fails without that part; and [the script](../../../tests/bugs/lost-groups/retry_under_a_reused_name_applies_twice_after_a_loss.py).
 The counts that a relocation and a removal store have no test.
 
 **Cost.** None in a cluster that has accepted no loss. After one, a retry from before it needs the catalog and all the name's groups. It gets `OutcomeUnknown` though it never ran, as when it was waiting for the lost group,

@@ -8,4 +8,4 @@
 
 **Fix.** Both now do. The outcome itself is unchanged until that command is run, since the cluster cannot tell this history from the replay's.
 
-**Test.** [The script](../../../tests/bugs/routers_death_long_after_a_loss_hangs_a_new_transaction.py).
+**Test.** [The script](../../../tests/bugs/lost-groups/routers_death_long_after_a_loss_hangs_a_new_transaction.py).

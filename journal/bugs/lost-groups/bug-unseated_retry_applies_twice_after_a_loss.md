@@ -13,7 +13,7 @@ Accepting a loss copies each session's highest from the groups that are left to 
 Nothing that acts only at the loss can do it: the groups that were left knew only the router's own ID for the write, so its retry looked like any new write. Nor is it enough to do this only for a write that lacked its seats,
 since three seats can be lost together.
 
-**Tests.** `a_write_that_went_on_without_its_seats_is_not_applied_again` in `crates/router/tests/router/losses.rs`, which fails without the fix; and [the script](../../../tests/bugs/unseated_retry_applies_twice_after_a_loss.py).
+**Tests.** `a_write_that_went_on_without_its_seats_is_not_applied_again` in `crates/router/tests/router/losses.rs`, which fails without the fix; and [the script](../../../tests/bugs/lost-groups/unseated_retry_applies_twice_after_a_loss.py).
 
 **Cost.** A write whose receipt and document are in different groups logs one more row in the document's group, with its prepare. It takes no more messages or rounds. That group then refuses the session's earlier numbers,
 as it would after any write of its own. Accepting a loss reads every session's row in every group, and keeps about 20 bytes of each in the catalog. Not measured. `Seal` has a new field and `ListHighest` is new, which changes the format.

@@ -4,7 +4,7 @@
 
 **How it shows.** A retryable write is acknowledged while every other group and the catalog are down. Its own group then loses all its disks, and that loss is accepted.
 `transactionStatus` says `aborted`, where the guarantees say `OutcomeUnknown`. The write's document went with the group, so the answer agrees with the data, but not with what its client was told.
-[The script](../../../tests/bugs/unseated_write_is_called_aborted_after_a_loss.py) showed it in 2 of 2 runs, one of them at c43cd52.
+[The script](../../../tests/bugs/lost-groups/unseated_write_is_called_aborted_after_a_loss.py) showed it in 2 of 2 runs, one of them at c43cd52.
 
 **Cause.** Promise 5 has the write [go on without its seats](../retries/bug-retryable_write_takes_a_transactions_number.md), so only the lost group knew of its number.
 

@@ -11,4 +11,4 @@ Trusting the old fence alone would bring back a false `aborted`, since a committ
 
 **What stays unknown.** An `aborted` of 0.3.0 that nothing proves: in a blind bucket, from before the loss, or of an ID that no such run covers. 0.3.0 gave false ones that look the same.
 
-**Test.** [The script](../../../tests/bugs/upgrade_turns_aborted_into_unknown.py), which needs a build of 0.3.0.
+**Test.** [The script](../../../tests/bugs/lost-groups/upgrade_turns_aborted_into_unknown.py), which needs a build of 0.3.0.

@@ -33,7 +33,7 @@ The first build left the refilled documents as new versions and nothing more, so
 
 **Cost.** A round trip and a millisecond or so for each move. While a member is away, the donor keeps the space, and has no covered queries in that collection. A vouched group waits for a donor whose range it is seen to have forgotten, and for room to store it.
 
-**What is left.** Nothing may wait for the member, so [a donor lets go in several cases](../../../docs/operate/reshaping.md#while-a-member-is-behind); removal has [a script, and is open](../../../tests/bugs/vouched_recipient_lacks_what_a_removed_group_sent_it.py).
+**What is left.** Nothing may wait for the member, so [a donor lets go in several cases](../../../docs/operate/reshaping.md#while-a-member-is-behind); removal has [a script, and is open](../../../tests/bugs/lost-groups/vouched_recipient_lacks_what_a_removed_group_sent_it.py).
 A donor with no primary is not waited for if some definition has reached the vouched group first. A document that a later index refuses is left out, with an error in the log. A document that was deleted during the move can come back, if the old disk has part of the copy.
 
 **Tests.** `crates/router/tests/router/kept_ranges.rs`, and the script of this name.

@@ -2,7 +2,7 @@
 
 *2027-01-05 · lost-groups · fixed*
 
-**Fixed**, in two steps; the second is [at the end](#the-last-word). [The script](../../../tests/bugs/vouching_forgets_a_refusal.py) passes.
+**Fixed**, in two steps; the second is [at the end](#the-last-word). [The script](../../../tests/bugs/lost-groups/vouching_forgets_a_refusal.py) passes.
 
 **How it first showed.** A copy of an ordered, retryable batch finds that its first name is a view's. The catalog [chooses that refusal](../retries/bug-paused_refusal_disagrees_with_a_miss.md), and the router is held up.
 The catalog is vouched for on disks from before the choice, and the view is dropped. While one group is down, another copy misses and goes on with the batch. The first then gives the view's error, and says that nothing after it ran.

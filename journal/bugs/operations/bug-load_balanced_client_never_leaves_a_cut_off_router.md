@@ -14,4 +14,4 @@ A read has its connection closed instead: Node's driver pins a `find` to its con
 **Rejected.** Closing every connection: Node's driver would repeat only the first of the writes that were waiting. That still holds for transactions' first statements, which a cut-off router must hang up on,
 since it cannot claim their numbers.
 
-**Test.** `a_router_that_is_cut_off_rids_itself_of_load_balanced_clients` (wire), and [the script](../../../tests/bugs/load_balanced_client_never_leaves_a_cut_off_router.py).
+**Test.** `a_router_that_is_cut_off_rids_itself_of_load_balanced_clients` (wire), and [the script](../../../tests/bugs/operations/load_balanced_client_never_leaves_a_cut_off_router.py).

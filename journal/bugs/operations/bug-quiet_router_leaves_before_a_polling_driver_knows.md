@@ -14,4 +14,4 @@ A pool's connection that has never been used cannot always be told from a monito
 
 **What failed.** At first it waited for streaming drivers too. Every idle router then took 11 s to stop, where it had taken one, and a test that restarts one within an election timeout failed.
 
-**Test.** `a_driver_that_polls_is_steered_only_by_its_next_hello` (wire), and [the script](../../../tests/bugs/quiet_router_leaves_before_a_polling_driver_knows.py).
+**Test.** `a_driver_that_polls_is_steered_only_by_its_next_hello` (wire), and [the script](../../../tests/bugs/operations/quiet_router_leaves_before_a_polling_driver_knows.py).

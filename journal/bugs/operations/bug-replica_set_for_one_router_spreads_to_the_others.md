@@ -12,4 +12,4 @@
 
 **Rejected.** Having each router check that the address is its own. Behind a container's port mapping it cannot tell.
 
-**Test.** `test_a_router_can_pose_as_a_replica_set` in `tests/test_driver_modes.py`, and [the script](../../../tests/bugs/replica_set_for_one_router_spreads_to_the_others.py).
+**Test.** `test_a_router_can_pose_as_a_replica_set` in `tests/test_driver_modes.py`, and [the script](../../../tests/bugs/operations/replica_set_for_one_router_spreads_to_the_others.py).

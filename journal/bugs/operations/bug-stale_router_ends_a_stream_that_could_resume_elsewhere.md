@@ -10,4 +10,4 @@
 
 **Fix.** That is noted first. [The label itself](bug-stream_that_resumes_in_an_outage_is_not_called_resumable.md) is given in one place.
 
-**Test.** [The script](../../../tests/bugs/stale_router_ends_a_stream_that_could_resume_elsewhere.py).
+**Test.** [The script](../../../tests/bugs/operations/stale_router_ends_a_stream_that_could_resume_elsewhere.py).

@@ -10,4 +10,4 @@
 
 **Fix.** `reply::labels` is told from the message itself whether the command is a stream's, and labels every code that the router's core calls an outage.
 
-**Test.** `a_change_stream_that_cannot_open_in_an_outage_is_resumable` and `an_overload_ends_neither_a_stream_nor_a_commit` (wire), and [the script](../../../tests/bugs/stream_that_resumes_in_an_outage_is_not_called_resumable.py).
+**Test.** `a_change_stream_that_cannot_open_in_an_outage_is_resumable` and `an_overload_ends_neither_a_stream_nor_a_commit` (wire), and [the script](../../../tests/bugs/operations/stream_that_resumes_in_an_outage_is_not_called_resumable.py).

@@ -2,7 +2,7 @@
 
 *2027-01-05 · queries · fixed*
 
-**How it showed.** [Transactions moved one document](../../../tests/bugs/db_stats_counts_half_of_a_transaction.py) between two collections, and `dbStats` counted none, or two.
+**How it showed.** [Transactions moved one document](../../../tests/bugs/queries/db_stats_counts_half_of_a_transaction.py) between two collections, and `dbStats` counted none, or two.
 It also missed a collection that was renamed meanwhile. `collStats` of over 100,000 documents and `$shardedDataDistribution` could be torn in the same way.
 
 **Cause.** Each collection was measured by name, at a time of its own. A large one's groups each gave their latest tally, since tallies had no past versions.

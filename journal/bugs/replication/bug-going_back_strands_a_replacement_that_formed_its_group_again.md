@@ -10,4 +10,4 @@
 
 **Fix.** The new group [names it](bug-group_formed_again_with_a_replacement_cannot_lose_two_disks.md) in its membership before the node counts as caught up, and 0.3.0 reads that.
 
-**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/going_back_strands_a_replacement_that_formed_its_group_again.py).
+**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/replication/going_back_strands_a_replacement_that_formed_its_group_again.py).

@@ -16,5 +16,5 @@ It keeps its disk, since it has no predecessor in this founding whose promises i
 **Rejected.** Giving the group a membership as it is founded: two replacements would each make their own version 1, and an old disk that came back would heed it.
 Letting an applicant go on whenever one peer is empty: it would then contend with a predecessor that is well.
 
-**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/group_formed_again_with_a_replacement_cannot_lose_two_disks.py).
+**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/replication/group_formed_again_with_a_replacement_cannot_lose_two_disks.py).
 The script's setup once timed out beside other scripts, which was not traced.

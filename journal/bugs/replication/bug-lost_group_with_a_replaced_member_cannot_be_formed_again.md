@@ -5,7 +5,7 @@
 **Found by** an independent check of vouching, 2027-01-09.
 
 **How it showed.** A group lost all its disks while one node still had `--replaces`, as the manual allows. Every vouching was refused, and so was `--new-group`.
-[The script](../../../tests/bugs/lost_group_with_a_replaced_member_cannot_be_formed_again.py) shows it.
+[The script](../../../tests/bugs/replication/lost_group_with_a_replaced_member_cannot_be_formed_again.py) shows it.
 
 **Cause.** On an empty disk such a node applied to a primary that no longer existed, and answered no probe meanwhile.
 

@@ -11,4 +11,4 @@
 **Fix.** A list that has the address in `--replaces` is no sign of straying. Once the group serves it [names it](bug-group_formed_again_with_a_replacement_cannot_lose_two_disks.md), which corrects the peers' lists.
 If a disk comes back first that knows the predecessor's, the node applies again.
 
-**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/replacement_is_told_to_add_the_flag_that_it_has.py).
+**Test.** `the_new_group_names_a_replacement_whoever_leads_and_then_treats_it_as_any_other`, and [the script](../../../tests/bugs/replication/replacement_is_told_to_add_the_flag_that_it_has.py).

@@ -5,7 +5,7 @@
 **Found by** an independent check of the fixes to members, 2027-01-09.
 
 **How it showed.** While the primary was silent, an old machine and the third member restarted together. The old machine took its place back from the running one that had its name, and the group took no writes.
-[The script](../../../tests/bugs/restarted_peer_lets_an_old_machine_turn_out_its_successor.py) shows it.
+[The script](../../../tests/bugs/replication/restarted_peer_lets_an_old_machine_turn_out_its_successor.py) shows it.
 
 **Cause.** A peer that had not heard from the rival since it started, or since a link closed, said that the rival had stopped without asking it.
 

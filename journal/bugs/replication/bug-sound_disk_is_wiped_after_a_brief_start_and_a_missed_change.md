@@ -5,7 +5,7 @@
 **Found by** the independent check of the fixes to replaced machines, 2027-01-09. One of those fixes had caused it.
 
 **How it showed.** A member of five was stopped while it waited at the restart gate, and another was then replaced. At its next start it took its own disk for a fork, and wiped its store.
-[The script](../../../tests/bugs/sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.py) shows it.
+[The script](../../../tests/bugs/replication/sound_disk_is_wiped_after_a_brief_start_and_a_missed_change.py) shows it.
 
 **Cause.** Peers store the disk generation that a run asks for, but the run stored it only on passing. So the next run did not know the one that they named.
 

@@ -22,4 +22,4 @@ The primary was replaced after 2.1 to 4.1 s in five runs, against 5.6 to 12.9 s 
 **Cost.** If a backup is crowded too, the primary is replaced only by its late echoes, as above.
 
 **Tests.** `starved_threads_are_not_spoken_for_beside_uncrowded_backups_however_many_they_are`, `backups_are_uncrowded_only_if_all_that_answer_are`,
-`a_starved_primary_with_long_turns_hands_over_after_a_few_but_not_after_two`, and [the script](../../../tests/bugs/starved_primary_with_reports_keeps_the_lead.py).
+`a_starved_primary_with_long_turns_hands_over_after_a_few_but_not_after_two`, and [the script](../../../tests/bugs/replication/starved_primary_with_reports_keeps_the_lead.py).

@@ -16,4 +16,4 @@ So a closing router delays no handshake, and holds commands only while others ar
 
 **Rejected.** Refusing at once, without holding. The first refusal makes a driver forget the router, and so ends the cursors and transactions that those two seconds are for.
 
-**Test.** `a_command_that_a_closing_router_held_is_told_to_go_elsewhere` (wire), and [the script](../../../tests/bugs/closing_router_fails_nodes_retryable_writes.py).
+**Test.** `a_command_that_a_closing_router_held_is_told_to_go_elsewhere` (wire), and [the script](../../../tests/bugs/retries/closing_router_fails_nodes_retryable_writes.py).

@@ -14,7 +14,7 @@ Seed 70113 failed the same check after 30 minutes, with at most two moves done i
   That run's workloads begin a new session for many of their transactions, and ask their status.
 - A busy group holds all its moves together to `move_mib_per_s`, and a session counts for 512 bytes. So 60 moves of 20,000 such sessions take about 50 s, and none ends until nearly all do.
 
-[The script](../../../tests/bugs/many_sessions_keep_a_drain_from_ending.py) stages that, with 60 collections of one document. After six kills all 60 were left, on 49cd659 and on c43cd52 alike, in one run of each. With no sessions the drain ended.
+[The script](../../../tests/bugs/retries/many_sessions_keep_a_drain_from_ending.py) stages that, with 60 collections of one document. After six kills all 60 were left, on 49cd659 and on c43cd52 alike, in one run of each. With no sessions the drain ended.
 Without traffic, and with no kills, 75,000 such sessions made it take 10 s in place of half a second. That is well short of the 66 s, on a machine as crowded, and the rest is not explained: the failed run's sessions were not counted.
 
 **Fix.** All the moves to one recipient share [one logged feed of sessions](../../decisions/moves-keep-their-progress.md), and the other steps of a removal keep their place too.

@@ -3,7 +3,7 @@
 *2027-01-05 · retries · fixed*
 
 **How it showed.** A router saw that a name was a view's, and was paused. The view was dropped. Another copy of the write found no collection while one group elected, and matched nothing. The first router then
-gave the view's error. In an ordered batch, it said that nothing after that ran, though the other copy had gone on. [The script](../../../tests/bugs/paused_refusal_disagrees_with_a_miss.py) shows it.
+gave the view's error. In an ordered batch, it said that nothing after that ran, though the other copy had gone on. [The script](../../../tests/bugs/retries/paused_refusal_disagrees_with_a_miss.py) shows it.
 Likewise a paused refusal could hide the error, such as a duplicate key, that another copy had met in a real collection.
 
 **Cause.** Such a write is settled in every group, or while one is silent in those that the name's entry lists. So each copy could leave its own verdict in some group, and no order of ranks can tell which was reported.

@@ -3,7 +3,7 @@
 *2027-01-05 · retries · fixed*
 
 **How it showed.** A retryable update in a missing collection matched nothing while one group elected. After the election its status was `committed`, and a retry then got `TransactionTooOld`.
-Nothing was written, and the status never changed. [The script](../../../tests/bugs/status_fails_the_retry_of_a_miss_that_a_group_slept_through.py) shows it.
+Nothing was written, and the status never changed. [The script](../../../tests/bugs/retries/status_fails_the_retry_of_a_miss_that_a_group_slept_through.py) shows it.
 
 **Cause.** That group has no record of the miss, so the query makes it refuse the number. A write to a missing collection needed every group that answers.
 

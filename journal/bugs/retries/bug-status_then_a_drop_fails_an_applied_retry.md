@@ -2,7 +2,7 @@
 
 *2027-01-05 · retries · fixed*
 
-**How it showed.** A retryable update was applied, `transactionStatus` said `committed`, and its collection was dropped. The retry got `TransactionTooOld`. [The script](../../../tests/bugs/status_then_a_drop_fails_an_applied_retry.py) shows it.
+**How it showed.** A retryable update was applied, `transactionStatus` said `committed`, and its collection was dropped. The retry got `TransactionTooOld`. [The script](../../../tests/bugs/retries/status_then_a_drop_fails_an_applied_retry.py) shows it.
 
 **Cause.** The query makes every group that has no record refuse the number. A write to a missing collection goes to every group, and one refusal failed it.
 

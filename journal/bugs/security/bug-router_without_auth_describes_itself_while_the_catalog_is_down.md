@@ -18,4 +18,4 @@
 
 **Cost.** In a cluster with TLS and no logins, a router that starts during the catalog's outage cannot give the cluster's status. Its `/status` and `/metrics` still answer.
 
-**Test.** [The script](../../../tests/bugs/router_without_auth_describes_itself_while_the_catalog_is_down.py), which showed the bug until this fix.
+**Test.** [The script](../../../tests/bugs/security/router_without_auth_describes_itself_while_the_catalog_is_down.py), which showed the bug until this fix.

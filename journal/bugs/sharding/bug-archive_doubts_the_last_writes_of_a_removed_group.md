@@ -2,7 +2,7 @@
 
 *2027-01-10 · sharding · fixed*
 
-[The script](../../../tests/bugs/archive_doubts_the_last_writes_of_a_removed_group.py). An independent check found it with `drills/restored_history.py`. The build from before feeds and packs has it too.
+[The script](../../../tests/bugs/sharding/archive_doubts_the_last_writes_of_a_removed_group.py). An independent check found it with `drills/restored_history.py`. The build from before feeds and packs has it too.
 
 **How it showed.** The archiver was away while a group was drained. A restore to a time after the drain had that group's last writes, and called them `OutcomeUnknown`, though they were 20 s older than the restored time. No status was false.
 

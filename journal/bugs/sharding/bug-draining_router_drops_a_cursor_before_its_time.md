@@ -10,4 +10,4 @@
 
 **Fix.** Both stages wait for the same work. Beside an abandoned cursor, the commands that the last stage holds now wait for its whole two seconds.
 
-**Test.** `test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live` in `tests/test_restarting.py`, and [the script](../../../tests/bugs/draining_router_drops_a_cursor_before_its_time.py).
+**Test.** `test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live` in `tests/test_restarting.py`, and [the script](../../../tests/bugs/sharding/draining_router_drops_a_cursor_before_its_time.py).

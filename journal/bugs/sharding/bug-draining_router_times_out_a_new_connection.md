@@ -13,4 +13,4 @@ That leaves other drivers without logins, whose two kinds are alike. They take 5
 
 **Rejected.** Answering at once, and failing the next `hello` if the connection proves to be a monitor's. That clears the pool under running requests, and a polling monitor shows itself only after ten seconds.
 
-**Test.** `a_router_that_is_leaving_seems_slow_to_a_new_driver_but_not_to_its_pool` (wire), and [the script](../../../tests/bugs/draining_router_times_out_a_new_connection.py).
+**Test.** `a_router_that_is_leaving_seems_slow_to_a_new_driver_but_not_to_its_pool` (wire), and [the script](../../../tests/bugs/sharding/draining_router_times_out_a_new_connection.py).

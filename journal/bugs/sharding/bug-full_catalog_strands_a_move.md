@@ -12,7 +12,7 @@ The run had three groups, two routers and a server that [ratifies](../lost-group
     --faults kill-primary,kill-router,kill-router-and-primary,kill-group,kill-all,pause-primary,pause-router,cut-peers,old-disk,empty-disk,storm,late-router,full-group
 
 That seed held once on c43cd52. The disks must fill within a handover, and a seed does not fix the timing.
-[The script](../../../tests/bugs/full_catalog_strands_a_move.py) holds a move there, changes no shard key, and showed the bug in 8 runs of 8 on that server and in 8 of 8 on c43cd52. With no move, a backup is made while the catalog is full.
+[The script](../../../tests/bugs/sharding/full_catalog_strands_a_move.py) holds a move there, changes no shard key, and showed the bug in 8 runs of 8 on that server and in 8 of 8 on c43cd52. With no move, a backup is made while the catalog is full.
 
 **Cause.** The donor has given the range up, and the catalog refuses to store that, as it does any statement. Whoever then finds the donor ahead of the catalog tries to store it first (`settle_turn` in `router/src/reshape/moves.rs`), and passes the refusal on.
 

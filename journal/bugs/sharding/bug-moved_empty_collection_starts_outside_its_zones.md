@@ -10,4 +10,4 @@
 
 **Fix.** If it is empty, `shardCollection` moves each range into its zone before it returns, by ordinary moves. That costs one move for each range that is out of place.
 
-**Test.** `an_empty_collection_starts_in_its_zones_though_it_has_been_moved` (router), and [the script](../../../tests/bugs/moved_empty_collection_starts_outside_its_zones.py).
+**Test.** `an_empty_collection_starts_in_its_zones_though_it_has_been_moved` (router), and [the script](../../../tests/bugs/sharding/moved_empty_collection_starts_outside_its_zones.py).

@@ -13,4 +13,4 @@ and sends each change to a group of its own zone. That reads through the catalog
 
 **Rejected.** A document in the catalog for each dropped collection with zones. It would need clearing up, and its absence could not be told from a drop by 0.3.0. The change row lasts exactly as long as it is needed.
 
-**Test.** `a_dropped_collections_history_goes_by_the_zones_that_it_had` (router), and [the script](../../../tests/bugs/removing_a_group_of_two_zones_discards_all_history.py).
+**Test.** `a_dropped_collections_history_goes_by_the_zones_that_it_had` (router), and [the script](../../../tests/bugs/sharding/removing_a_group_of_two_zones_discards_all_history.py).

@@ -13,4 +13,4 @@ The catalog's nodes may thus keep `retentionMiB` for each removed group.
 
 **Rejected.** Not counting adopted rows, which needs no new row. They would then not give way on a disk that is nearly full, nor show in the metrics.
 
-**Test.** `each_removed_group_keeps_its_own_allowance_of_history` (router), and [the script](../../../tests/bugs/removing_two_groups_discards_history_that_is_held.py).
+**Test.** `each_removed_group_keeps_its_own_allowance_of_history` (router), and [the script](../../../tests/bugs/sharding/removing_two_groups_discards_history_that_is_held.py).

@@ -10,4 +10,4 @@
 
 **Fix.** It asks the router, whose `/status` now has the value in force. A router of 0.3.0 is asked by `listSettings`, which needs the catalog.
 
-**Test.** `test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live` in `tests/test_restarting.py`, and [the script](../../../tests/bugs/rolling_restart_kills_a_router_within_its_live_drain.py).
+**Test.** `test_an_open_cursor_gets_the_whole_of_a_drain_that_was_set_live` in `tests/test_restarting.py`, and [the script](../../../tests/bugs/sharding/rolling_restart_kills_a_router_within_its_live_drain.py).

@@ -10,4 +10,4 @@
 
 **Fix.** They may use it, unless they add a consumer, which alone makes the document grow.
 
-**Test.** `a_full_catalog_lets_history_go_but_takes_no_new_consumer` (router), and [the script](../../../tests/bugs/held_history_that_fills_the_catalogs_disk_cannot_be_released.py).
+**Test.** `a_full_catalog_lets_history_go_but_takes_no_new_consumer` (router), and [the script](../../../tests/bugs/storage/held_history_that_fills_the_catalogs_disk_cannot_be_released.py).

@@ -10,4 +10,4 @@
 
 **Fix.** It leaves the failure's message in the group's document, within the reserve, for whichever router is asked. That covers every step, and a catalog that is quite full.
 
-**Test.** `a_removal_says_that_it_waits_for_room_for_the_history` (router), and [the script](../../../tests/bugs/removal_blames_cursors_for_a_catalog_short_of_room.py).
+**Test.** `a_removal_says_that_it_waits_for_room_for_the_history` (router), and [the script](../../../tests/bugs/storage/removal_blames_cursors_for_a_catalog_short_of_room.py).

@@ -12,7 +12,7 @@ named one of them, and by a router that was still waiting for the lost vote.
 Whoever hears that says `OutcomeUnknown`. The word is in the vote, and not among the vetoes, since a token may name only such a group, and its router need not know of the loss.
 To commit it would be wrong, since the lost group's refusal may have been reported. If a group that is left has truly refused it, it is `aborted` as before.
 
-**Tests.** `a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted` in `crates/router/tests/router/losses.rs`, which fails without the fix; the one after it; and [the script](../../../tests/bugs/commit_that_only_pins_outlive_is_called_aborted.py).
+**Tests.** `a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted` in `crates/router/tests/router/losses.rs`, which fails without the fix; the one after it; and [the script](../../../tests/bugs/transactions/commit_that_only_pins_outlive_is_called_aborted.py).
 
 **Cost.** Such a transaction is unknown even if the lost group had never voted. The vote, `DecideWithout` and the ledger's rows change, and so the format. Each of those rows grows by a byte.
 

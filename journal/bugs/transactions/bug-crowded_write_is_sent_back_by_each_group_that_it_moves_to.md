@@ -6,7 +6,7 @@
 
 | Where | Failed |
 |---|--:|
-| [The script](../../../tests/bugs/crowded_write_is_sent_back_by_each_group_that_it_moves_to.py), through PyMongo, with no move | 0 of 9,838 |
+| [The script](../../../tests/bugs/transactions/crowded_write_is_sent_back_by_each_group_that_it_moves_to.py), through PyMongo, with no move | 0 of 9,838 |
 | The same, while the collection is moved about | 3 of 25,144 |
 | The `pools` workload, through the Go driver, under 16 faults and no move | 34 of 5,934, each within a second of a restart of everything |
 

@@ -16,4 +16,4 @@
 
 **Cost.** One more logged request for each status of `aborted`. If a rename begins between the look at an entry and the statement, that matches nothing.
 
-**Test.** [The script](../../../tests/bugs/retried_write_to_config_applies_twice.py), which `make test` runs.
+**Test.** [The script](../../../tests/bugs/transactions/retried_write_to_config_applies_twice.py), which `make test` runs.

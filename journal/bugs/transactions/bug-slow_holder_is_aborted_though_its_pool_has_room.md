@@ -2,7 +2,7 @@
 
 *2027-01-10 · transactions · fixed*
 
-**How it showed.** `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` failed once at a load of 50. [The script](../../../tests/bugs/slow_holder_is_aborted_though_its_pool_has_room.py) shows it every time:
+**How it showed.** `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` failed once at a load of 50. [The script](../../../tests/bugs/transactions/slow_holder_is_aborted_though_its_pool_has_room.py) shows it every time:
 forty plain writes wait for a transaction of their own client, whose reads are answered all the while, and the transaction is aborted within 10 s.
 
 **Cause.** [Pools are worked out from sessions](../../decisions/full-pools.md), and a connection that has just been opened has shared none. The holder's connection seemed to be a full pool of one,

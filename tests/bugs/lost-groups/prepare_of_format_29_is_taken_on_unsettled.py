@@ -14,7 +14,7 @@ from pathlib import Path
 from _cluster import BINARY, ClusterError, require, run
 from _upgrades import LAST
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
+sys.path.append(str(Path(__file__).resolve().parents[2]))
 from harness import status
 from record_format import ADMIN, PORTS, contents, fixture_of
 from test_stored_formats import expected_of, unpacked
