@@ -1,4 +1,4 @@
-"""The differences that docs/reference/query-language.md admits to. Each rule is as narrow as it can be made."""
+"""The differences that README.md admits to. Each rule is as narrow as it can be made."""
 
 import collections
 import contextlib
