@@ -1,4 +1,4 @@
-"""Clusters of formats 2 and 20 are migrated as docs/operate/upgrading.md says. record_old_format.py says what is in them."""
+"""Clusters of formats 2 and 20 are migrated as docs/operate/old-formats.md says. record_old_format.py says what is in them."""
 
 import contextlib
 import json

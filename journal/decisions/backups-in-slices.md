@@ -3,7 +3,7 @@
 *2027-01-10 · backups · current*
 
 One thread read each group's documents from its primary, and a restore inserted them on the primary's own thread. Beyond memory, one group was backed up at 54 MB/s and restored at 39.
-The aim was 200 MB/s each way, from secondaries, with only what is new. The plan was to copy each store's checkpoint, as a resync does, and to install those files. **That was weighed and not built. The backup reaches 400 MB/s, but the restore only 100, and the main job's p99 still rises.** [The manual](../../docs/operate/backups.md#speed) has those figures.
+The aim was 200 MB/s each way, from secondaries, with only what is new. The plan was to copy each store's checkpoint, as a resync does, and to install those files. **That was weighed and not built. The backup reaches 400 MB/s, but the restore only 100, and the main job's p99 still rises.** [The manual](../../docs/performance.md) has those figures.
 
 ## Files or documents
 

@@ -21,7 +21,14 @@ The flag stays, for those who form a cluster by hand and for a group that is los
 
 ## What `init` goes by
 
-Its own directory cannot be the only record, since it may be run from a copy. [The manual](../../docs/operate/processes.md#how-init-tells-a-new-disk-from-a-lost-one) lists the evidence.
+Its own directory cannot be the only record, since it may be run from a copy. This is the evidence.
+
+| It does not found | If |
+|---|---|
+| Any group | Its directory records the group as formed, a member has entries, or a member's mark is left from an earlier disk |
+| A data group | The catalog lists it, or does not answer |
+| The catalog | Any process of the topology is silent, any other node has been used, or a router remembers groups |
+
 `model/founding.rs` runs two commands side by side among restarts and losses, and breaks without any one of four rules. The least obvious is the order: the run must be read *before* the evidence.
 Otherwise a command can find the group unlisted, pause while another forms it and its disks are lost, and then read the new, empty run. So the members of the catalog are not asked together with the other nodes.
 

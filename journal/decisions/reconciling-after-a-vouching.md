@@ -27,3 +27,16 @@ Ever after, a definition that it lacks is checked with the catalog before it is 
 **What is left.** A router of format 30 holds nothing back. Nor does one that hears of the new term late, through a relay. A recipient that forgot a move [now refuses that collection](ranges-arrive-on-every-disk.md).
 A collection whose making the catalog forgot stays forgotten. If no group has a copy that accounts for the latest owners, the collection and every backup fail until it is dropped.
 An estimated count is too high while a forgotten range is swept.
+
+## What each kind of old disk comes to
+
+| The old disk lacks | In a data group | In the catalog |
+|---|---|---|
+| A drop | It is carried out again | It is finished |
+| A move | A donor's primary sets its store aside, and then clears its copies. A recipient has the range, unless the disk is an image from before the move | It is taken from the groups |
+| An index, or options | They are installed again, and writes wait while a unique index is built. One that can no longer be built is dropped everywhere, unless it is unique | They are taken from the groups |
+| A rename | It is carried out again | It is undone |
+| A group's key zones | It is told again | They are taken from the group, once an upgrade from 0.4.0 is finalised |
+| A new collection | It is empty there | It is taken from the groups, if the catalog lists them all. If its name is in use, it becomes `NAME_recovered_NUMBER`. A view stays forgotten |
+| A group's removal | | A router that saw it records it again. If all routers have restarted since, start the group's nodes, or accept its loss |
+| A new group | | A router that knew of it lists it again. If all have restarted since, repeat its `addShard` before anything else, since its ranges fail until then |

@@ -36,3 +36,15 @@ restore would settle the second kind, but would keep them down for hours, and fo
 The backup's outcomes are not restored. The cluster already answers `OutcomeUnknown` for whatever only the lost group knew.
 
 Guarded by `tests/test_runbooks.py`, which takes its commands from `docs/backups.md`.
+
+## What becomes of each document
+
+| A document of the backup, in a lost range | |
+|---|---|
+| Its `_id`, or one that the collation makes equal, is live under the same shard key | The live one is kept |
+| Its `_id` is live under another shard key, or was deleted there | It is *in doubt*, since that may be the same document or a twin. If the backup has twins of a live one, they are all put back, and it is named |
+| Another has taken one of its keys in an index with `unique` or `prepareUnique` | It is named and left out. Resolve that, and run the command again. Duplicates that the backup itself has in a prepared index are all put back |
+| It was deleted after the loss was accepted | It stays deleted. So it does if a group that is left deleted it earlier, while changes were being recorded |
+| Its collection has been renamed | It goes to the new name. A rename during the command stops it: run it again |
+| Its collection was restored, and then renamed | It is left out with a warning. Give it its old name, and run again with `--collection` |
+| Its collection has been dropped and made again, or replaced | The collection is named and left alone. `--collection` restores it all the same |

@@ -63,3 +63,12 @@ A machine that runs for 10 ms in every 100 was already left, and gave 18, 192 an
 - **The rest first grew only if the member *left* soon after its election.** One that had nobody to leave for then began again at 10 s. Delay that always follows the lead now moves it at most twelve times in the first ten minutes, and three in the next.
 
 **Not noticed:** a slow processor that is always running, which looks like work; and two slow machines of a group's three, if they are equally slow. **A router** on a slow machine still slows its own clients, and whoever waits for their locks.
+
+## When a primary hands over
+
+- after 2 s spent in syncs of over 50 ms, unless a secondary is slow too;
+- if its answers to every secondary often take over 50 ms while theirs to each other do not, as with a lossy link or a starved processor.
+  Being busy with its own work does not count, nor does a crowded machine while the secondaries' are about as crowded;
+- after about four seconds in which its answers have become slower than those of a secondary on another machine: twice as late, and 5 ms more, as on a crowded host. Open transactions finish first.
+  A delay that has been there since the node started is taken for distance, and a slow processor that is always running for a busy one;
+- after one write to its store has taken five seconds, if some secondary's store is less than three seconds behind.
