@@ -44,6 +44,10 @@ They guard a server's memory and time against input that no ordinary application
 | Callers of a node that have not greeted | 10 s; an eighth of its descriptors | The oldest is closed |
 | An HTTP request | 8 KiB, 5 s | Closed |
 | HTTP connections | 1,024, or a sixteenth of the descriptors | The oldest of the address that has most is closed, so a crowd cannot fail `/health` |
+| Query shapes in `$queryStats` | 1,000 for each of a router's threads | The stalest, and then the cheapest, are dropped |
+| One command's audit record | 4 MiB; 16 KiB for an argument other than roles, privileges and settings | The command is refused; the argument is given by its size |
+| The balancer's moves at once | 4 for a group, and 32 for the cluster | Others wait |
+| Unique keys that `restore` checks in memory | 16 million in a collection | It keeps 16 bytes for each in `TMPDIR` |
 
 ## Fields that only Waybill's own tools send
 
@@ -58,4 +62,3 @@ They guard a server's memory and time against input that no ordinary application
 | `checkNesting: false` | `create` | Admits a cycle of views, a view whose time has passed, or a validator that no longer parses. With `replaceView: true` too, a view takes the place of another, if the user may drop that |
 | `keepMetaOrder` | `create` | Makes a time series store its `metaField` as it is written |
 | `unsetCustomData` | `updateUser` | Removes `customData` |
-

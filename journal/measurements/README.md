@@ -4,6 +4,12 @@
 
 Runs of earlier builds. [The manual](../../docs/performance.md) has the current figures.
 
+## Operations
+
+| Page | Date | Status |
+|---|---|---|
+| [The figures behind the operating pages](figures-of-the-operating-pages.md) | 2027-01-10 | record |
+
 ## Performance
 
 | Page | Date | Status |
