@@ -122,7 +122,7 @@ def test_no_error_reaches_the_main_job_while_primaries_are_moved(cluster, db):
         control(cluster.uri, "empty", "db-b")
         assert machines() == {"c"} and "db-a, db-b" in control(cluster.uri, "settings")
         assert "every member of" in control(cluster.uri, "empty", "db-c", code=1)
-        assert "no backup" in control(cluster.uri, "step-down", "g0", code=1)
+        assert "no secondary" in control(cluster.uri, "step-down", "g0", code=1)
         job.process.send_signal(signal.SIGINT)
         report = job.finish(0)
     assert (report["failures"], report["wrong_answers"]) == (0, 0)

@@ -64,7 +64,7 @@ def test_one_routers_bad_link_moves_no_primary_and_shows_in_the_status(cluster, 
         while time.monotonic() < until:
             for client in clients:
                 write(client)
-        assert "only through a backup: g0" in cluster.run("status")
+        assert "only through a secondary: g0" in cluster.run("status")
         assert cluster.primary("g0").name == primary.name
     eventually(lambda: "Every group has a primary" in cluster.run("status"), "the direct link is used again")
 

@@ -4,7 +4,7 @@
 //! rules. It never builds a document tree: requests are written straight into a buffer and replies are read in place.
 //!
 //! It shares no code with the server but SCRAM, so that a misreading of the protocol on one side is not repeated on the other.
-//! Left out: compression and reads from backups.
+//! Left out: compression and reads from secondaries.
 
 mod caller;
 mod connection;

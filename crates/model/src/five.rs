@@ -95,7 +95,7 @@ impl Log {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 enum Role {
     #[default]
-    Backup,
+    Secondary,
     AtGate,
     Candidate,
     Primary,
@@ -213,7 +213,7 @@ impl Five {
     fn adopts_when_asked(&self, state: &State, place: usize) -> bool {
         let member = &state.members[place];
         let may_stand = self.campaigns.iter().any(|&(who, term)| who == place && term > member.term);
-        let only_answers = member.role == Role::Backup && member.is_proven() && !may_stand;
+        let only_answers = member.role == Role::Secondary && member.is_proven() && !may_stand;
         only_answers && self.holds(Rule::SameMembership) && self.holds(Rule::SyncBeforeResizing)
     }
 
@@ -255,7 +255,7 @@ impl Five {
         asker.counted |= 1 << to;
         (peer.role != Role::AtGate && peer.term <= asker.term).then_some(())?;
         peer.voted &= peer.term == asker.term;
-        (peer.term, peer.role, peer.counted) = (asker.term, Role::Backup, 0);
+        (peer.term, peer.role, peer.counted) = (asker.term, Role::Secondary, 0);
         if asker.role == Role::Primary {
             peer.log = asker.log;
             return Some(());
@@ -286,13 +286,13 @@ impl Five {
         let awaited = if voters > 3 && self.holds(Rule::HearTheFifth) { self.members(member) } else { voters };
         let has_heard_all = (0..awaited).all(|it| it == place || all[it].is_some());
         let reports = || all[..voters].iter().flatten();
-        let witnesses = reports().filter(|it| it.proven || !self.holds(Rule::HearOnlyTheProven)).count();
-        (has_heard_all || witnesses >= voters / 2 + usize::from(self.holds(Rule::HearAMajority))).then_some(())?;
+        let reporters = reports().filter(|it| it.proven || !self.holds(Rule::HearOnlyTheProven)).count();
+        (has_heard_all || reporters >= voters / 2 + usize::from(self.holds(Rule::HearAMajority))).then_some(())?;
         let end = reports().map(|it| it.end).max()?;
         if member.role == Role::AtGate {
             state.passed_without_a_peer |= !has_heard_all;
             member.term = reports().map(|it| it.term).max()?;
-            (member.role, member.voted, member.floor) = (Role::Backup, true, end);
+            (member.role, member.voted, member.floor) = (Role::Secondary, true, end);
         }
         member.floor = member.floor.min(end);
         Some(())
@@ -333,7 +333,7 @@ impl Model for Five {
         let may_be_lost = |&it: &usize| state.lost & 1 << it == 0 && self.bears_loss_of(state, it);
         actions.extend(self.frail.iter().copied().filter(may_be_lost).map(Action::LoseDisk));
         for (asker, member) in state.members.iter().enumerate() {
-            if member.role != Role::Backup || self.wants_reports(member) {
+            if member.role != Role::Secondary || self.wants_reports(member) {
                 let asked = if member.role == Role::Candidate { self.voters(member) } else { self.members(member) };
                 let peers = (0..asked).filter(|&peer| peer != asker);
                 actions.extend(peers.map(|peer| Action::Ask { asker, peer }).chain([Action::Count(asker)]));
@@ -384,7 +384,7 @@ impl Model for Five {
                 while member.log.changes() > member.version + 1 {
                     member.log.0[member.log.entries().len() - 1] = 0;
                 }
-                (member.role, member.counted, member.reports) = (Role::Backup, 0, Default::default());
+                (member.role, member.counted, member.reports) = (Role::Secondary, 0, Default::default());
             }
             Action::LoseDisk(place) => {
                 state.members[place] = Member { role: Role::AtGate, new_disks: 1 << place, ..Member::default() };

@@ -18,7 +18,7 @@ pub(crate) enum Rule {
     AnswerCoversPrecommit,
     OnlyLeaderAnswers,
     LockInAnswersTerm,
-    BackupInLocksTerm,
+    SecondaryInLocksTerm,
     MissIsNoLock,
     HandoverIsAChange,
     CheckBeforeMoving,
@@ -51,8 +51,8 @@ struct Reader {
     owed: Writes,
     /// Each group's term and bound.
     answers: [Option<(u8, Time)>; 2],
-    /// The term that a backup of each has given.
-    backups: [Option<u8>; 2],
+    /// The term that a secondary of each has given.
+    secondaries: [Option<u8>; 2],
     /// For each document: who answered, and with what.
     shown: [Option<(usize, Writes)>; 2],
 }
@@ -78,7 +78,7 @@ pub(crate) enum Action {
     Begin(Time),
     Probe { primary: usize },
     Read { document: usize, primary: usize, locks: bool },
-    AskBackup(usize),
+    AskSecondary(usize),
     CatchUp,
 }
 
@@ -120,7 +120,7 @@ impl Freshness {
     }
 
     fn read(&self, state: &mut State, document: usize, from: usize, locks: bool) -> Option<()> {
-        let (group, Reader { snapshot, answers, backups, shown, .. }) = (state.group_of(from)?, state.reader?);
+        let (group, Reader { snapshot, answers, secondaries, shown, .. }) = (state.group_of(from)?, state.reader?);
         let primary = &mut state.primaries[from];
         // Ownership is by time.
         let owner = if primary.moved_at.is_some_and(|at| at <= snapshot) { 0 } else { document };
@@ -129,8 +129,9 @@ impl Freshness {
         if locks && writes != 0 {
             let changes = primary.versions[document].into_iter().chain([primary.moved_at]);
             require(primary.prepared.is_none() && changes.flatten().all(|at| at <= snapshot))?;
-            let by_backup = backups[group].is_some_and(|it| it == primary.term || !self.holds(Rule::BackupInLocksTerm));
-            require(by_backup || answers[group]?.0 <= primary.term || !self.holds(Rule::LockInAnswersTerm))?;
+            let by_secondary =
+                secondaries[group].is_some_and(|it| it == primary.term || !self.holds(Rule::SecondaryInLocksTerm));
+            require(by_secondary || answers[group]?.0 <= primary.term || !self.holds(Rule::LockInAnswersTerm))?;
         } else if let (_, bound) = answers[group]?
             && bound > snapshot
             && self.holds(if locks { Rule::MissIsNoLock } else { Rule::CheckUpToAnswer })
@@ -195,8 +196,8 @@ impl Freshness {
             }
             Action::Read { document, primary, locks } => self.read(state, document, primary, locks)?,
             // While a deposed primary still answers, both other members have voted in the later term.
-            Action::AskBackup(group) => {
-                state.reader.as_mut()?.backups[group].get_or_insert(state.primaries[group].term);
+            Action::AskSecondary(group) => {
+                state.reader.as_mut()?.secondaries[group].get_or_insert(state.primaries[group].term);
             }
             Action::CatchUp => {
                 let Reader { snapshot, answers, shown, .. } = state.reader?;
@@ -235,8 +236,9 @@ impl Model for Freshness {
             actions.extend([Action::Write { wall }, Action::Move { wall }]);
             actions.extend([0, 1].map(|group| Action::Prepare { group, wall }));
         }
-        actions
-            .extend((0..2).flat_map(|group| [Action::Decide(group), Action::Elect(group), Action::AskBackup(group)]));
+        actions.extend(
+            (0..2).flat_map(|group| [Action::Decide(group), Action::Elect(group), Action::AskSecondary(group)]),
+        );
         for primary in 0..3 {
             actions.push(Action::Probe { primary });
             actions.extend(
@@ -287,7 +289,7 @@ fn each_rule_is_needed() {
         AnswerCoversPrecommit,
         OnlyLeaderAnswers,
         LockInAnswersTerm,
-        BackupInLocksTerm,
+        SecondaryInLocksTerm,
         MissIsNoLock,
         HandoverIsAChange,
         CheckBeforeMoving,

@@ -1,7 +1,7 @@
 //! One group's elections, replication and rollback, with members that restart on old or empty disks.
 //!
 //! A vote or an acknowledgement is counted in a later step than it is given, so it may outlive the disk that it rested
-//! on. Each primary logs one entry, so a log is a set of terms. Any member may be late to sync its log, and two backups
+//! on. Each primary logs one entry, so a log is a set of terms. Any member may be late to sync its log, and two secondaries
 //! then make a majority without their primary.
 //!
 //! With `beyond`, one fault from outside the fault model is added, at a moment when the other members know of the latest
@@ -70,7 +70,7 @@ struct Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Role {
     AtGate,
-    Backup,
+    Secondary,
     /// With whether a vote for it is on its way.
     Candidate(bool),
     Primary(Acknowledgements),
@@ -80,7 +80,7 @@ enum Role {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Acknowledgements {
     from: u8,
-    /// These have since asked the other backup for a new disk generation.
+    /// These have since asked the other secondary for a new disk generation.
     outranked: u8,
 }
 
@@ -117,16 +117,16 @@ pub(crate) enum Action {
     },
     Append {
         primary: usize,
-        backup: usize,
+        secondary: usize,
     },
     Acknowledge {
         primary: usize,
-        backup: usize,
+        secondary: usize,
     },
     Sync(usize),
     Heartbeat {
         primary: usize,
-        backup: usize,
+        secondary: usize,
     },
     /// Votes or acknowledgements arrive, and make a majority.
     Count(usize),
@@ -155,7 +155,7 @@ impl Group {
     }
 
     fn unproven(&self) -> Role {
-        if self.holds(Rule::Gate) { Role::AtGate } else { Role::Backup }
+        if self.holds(Rule::Gate) { Role::AtGate } else { Role::Secondary }
     }
 
     /// What a member has heard, as far as that rule heeds it.
@@ -192,19 +192,19 @@ impl Group {
         if self.holds(Rule::Floor) {
             disk.floor = latest;
         }
-        state.roles[asker] = Role::Backup;
+        state.roles[asker] = Role::Secondary;
         Some(())
     }
 
-    fn acknowledge(&self, state: &mut State, primary: usize, backup: usize) -> Option<()> {
-        let [theirs, its] = [primary, backup].map(|member| (state.disks[member].term, state.disks[member].log));
-        (state.is_open(backup) && theirs == its).then_some(())?;
+    fn acknowledge(&self, state: &mut State, primary: usize, secondary: usize) -> Option<()> {
+        let [theirs, its] = [primary, secondary].map(|member| (state.disks[member].term, state.disks[member].log));
+        (state.is_open(secondary) && theirs == its).then_some(())?;
         if self.holds(Rule::SyncBeforeAcknowledging) {
-            state.sync(backup);
+            state.sync(secondary);
         }
         let Role::Primary(Acknowledgements { from, outranked }) = state.roles[primary] else { return None };
         let dropped = if self.holds(Rule::NameDisks) { outranked } else { 0 };
-        state.roles[primary] = Role::Primary(Acknowledgements { from: from & !dropped | 1 << backup, outranked: 0 });
+        state.roles[primary] = Role::Primary(Acknowledgements { from: from & !dropped | 1 << secondary, outranked: 0 });
         Some(())
     }
 
@@ -234,7 +234,7 @@ impl State {
     /// Whether `member` takes a message of `term`, which it then adopts.
     fn admits(&mut self, member: usize, term: u8) -> bool {
         if self.is_open(member) && self.disks[member].term < term {
-            (self.disks[member].term, self.disks[member].voted, self.roles[member]) = (term, false, Role::Backup);
+            (self.disks[member].term, self.disks[member].voted, self.roles[member]) = (term, false, Role::Secondary);
         }
         self.is_open(member) && self.disks[member].term == term
     }
@@ -272,7 +272,7 @@ impl State {
             self.put_in(1, Disk::default());
             (0..2).for_each(|member| self.restart(member, Role::AtGate));
         } else {
-            self.restart(0, Role::Backup);
+            self.restart(0, Role::Secondary);
         }
         self.has_gone_beyond = true;
         Some(())
@@ -295,7 +295,7 @@ impl Model for Group {
         vec![State {
             disks: Default::default(),
             synced: Default::default(),
-            roles: [Role::Backup; MEMBERS],
+            roles: [Role::Secondary; MEMBERS],
             reports: Default::default(),
             heard: Default::default(),
             has_gone_beyond: false,
@@ -316,15 +316,15 @@ impl Model for Group {
         for member in 0..MEMBERS {
             for other in (0..MEMBERS).filter(|&other| other != member) {
                 actions.extend(match state.roles[member] {
-                    Role::AtGate | Role::Backup => {
+                    Role::AtGate | Role::Secondary => {
                         state.wants_reports(member).then_some(Action::Probe { asker: member, peer: other })
                     }
                     Role::Candidate(_) => Some(Action::Vote { voter: other, candidate: member }),
-                    Role::Primary(_) => Some(Action::Append { primary: member, backup: other }),
+                    Role::Primary(_) => Some(Action::Append { primary: member, secondary: other }),
                 });
                 if matches!(state.roles[member], Role::Primary(_)) {
-                    actions.push(Action::Heartbeat { primary: member, backup: other });
-                    actions.push(Action::Acknowledge { primary: member, backup: other });
+                    actions.push(Action::Heartbeat { primary: member, secondary: other });
+                    actions.push(Action::Acknowledge { primary: member, secondary: other });
                 }
             }
             if matches!(state.roles[member], Role::Candidate(true) | Role::Primary(Acknowledgements { from: 1.., .. }))
@@ -380,25 +380,25 @@ impl Model for Group {
                 }
             }
             Action::Count(member) => self.count(&mut state, member)?,
-            Action::Append { primary, backup } => {
+            Action::Append { primary, secondary } => {
                 let Disk { term, log, .. } = state.disks[primary];
-                state.admits(backup, term).then_some(())?;
-                state.rolled_back |= state.disks[backup].log & !log != 0;
-                (state.disks[backup].log, state.roles[backup]) = (log, Role::Backup);
+                state.admits(secondary, term).then_some(())?;
+                state.rolled_back |= state.disks[secondary].log & !log != 0;
+                (state.disks[secondary].log, state.roles[secondary]) = (log, Role::Secondary);
             }
-            Action::Acknowledge { primary, backup } => self.acknowledge(&mut state, primary, backup)?,
+            Action::Acknowledge { primary, secondary } => self.acknowledge(&mut state, primary, secondary)?,
             Action::Sync(member) => state.sync(member),
-            Action::Heartbeat { primary, backup } => {
+            Action::Heartbeat { primary, secondary } => {
                 let term = state.disks[primary].term;
-                (state.acknowledged & 1 << term != 0 && state.admits(backup, term)).then_some(())?;
-                (state.heard[backup], state.roles[backup]) = (term, Role::Backup);
+                (state.acknowledged & 1 << term != 0 && state.admits(secondary, term)).then_some(())?;
+                (state.heard[secondary], state.roles[secondary]) = (term, Role::Secondary);
             }
             Action::GoBeyond(beyond) => state.go_beyond(beyond)?,
             Action::Probe { asker, peer } => self.probe(&mut state, asker, peer)?,
             Action::CopyDisk(member) => {
                 state.copy = Some((member, Disk { log: state.synced[member], ..state.disks[member] }))
             }
-            Action::Restart(member) => state.restart(member, Role::Backup),
+            Action::Restart(member) => state.restart(member, Role::Secondary),
             Action::Reboot(member) => state.restart(member, self.unproven()),
             Action::RebootAll => (0..MEMBERS).for_each(|member| state.restart(member, self.unproven())),
             Action::LoseDisk { member, to_copy, noticed } => {

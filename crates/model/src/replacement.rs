@@ -61,7 +61,7 @@ struct Node {
 enum Role {
     AtGate,
     #[default]
-    Backup,
+    Secondary,
     /// With whether a vote for it is on its way.
     Candidate(bool),
     /// With whether an acknowledgement of its log is on its way.
@@ -119,10 +119,10 @@ impl Replacement {
         } else {
             (receiver.role != Role::AtGate && receiver.term <= sender.term).then_some(())?;
             if receiver.term < sender.term {
-                (receiver.term, receiver.voted, receiver.role) = (sender.term, false, Role::Backup);
+                (receiver.term, receiver.voted, receiver.role) = (sender.term, false, Role::Secondary);
             }
             if matches!(sender.role, Role::Primary(_)) {
-                (receiver.log, receiver.role, sender.role) = (sender.log, Role::Backup, Role::Primary(true));
+                (receiver.log, receiver.role, sender.role) = (sender.log, Role::Secondary, Role::Primary(true));
                 receiver.floor = if end(receiver.log) >= receiver.floor { 0 } else { receiver.floor };
             } else if !receiver.voted && receiver.floor == 0 && end(sender.log) >= end(receiver.log) {
                 (receiver.voted, sender.role) = (true, Role::Candidate(true));
@@ -166,7 +166,7 @@ impl Replacement {
                 node.floor = reports.map(|it| it.1).max().unwrap_or(0);
             }
         }
-        (node.role, node.synced_membership) = (Role::Backup, node.knows_membership);
+        (node.role, node.synced_membership) = (Role::Secondary, node.knows_membership);
     }
 }
 
@@ -190,7 +190,7 @@ impl Model for Replacement {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (index, node) in state.nodes.iter().enumerate() {
-            if node.role != Role::Backup {
+            if node.role != Role::Secondary {
                 let others = (0..NODES).filter(|&other| member(other) != member(index));
                 actions.extend(others.map(|other| Action::Send(index, other)));
             }
@@ -231,7 +231,7 @@ impl Model for Replacement {
             Action::Restart(index) => {
                 let node = &mut state.nodes[index];
                 (node.knows_membership, node.reports) = (node.synced_membership, Default::default());
-                node.role = if node.role == Role::AtGate { Role::AtGate } else { Role::Backup };
+                node.role = if node.role == Role::AtGate { Role::AtGate } else { Role::Secondary };
                 state.restarts += 1;
             }
             Action::LoseMembership(index) => {

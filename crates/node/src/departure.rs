@@ -11,7 +11,7 @@ use waybill_shard::Shard;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reason {
-    /// A router would like this backup to lead. That is never worth a transaction.
+    /// A router would like this secondary to lead. That is never worth a transaction.
     Balance(MemberId),
     /// This node is to stop or be replaced, or routers cannot reach it. In the end it goes whatever is still open.
     Leaving,

@@ -78,7 +78,7 @@ impl Primary {
             self.shard.handle_confirmed(round);
         }
         self.unlevel.get_or_insert((now.instant, replica.majority_committed()));
-        if let Some((at, _)) = self.unlevel.take_if(|(_, index)| replica.is_in_every_backup(*index)) {
+        if let Some((at, _)) = self.unlevel.take_if(|(_, index)| replica.is_in_every_secondary(*index)) {
             self.shard.set_level_at(at);
         }
         self.shard.set_now(now);

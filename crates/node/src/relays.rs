@@ -1,4 +1,4 @@
-//! How a backup slows both ends of what it relays. Neither can see the link on its far side, so it tells each.
+//! How a secondary slows both ends of what it relays. Neither can see the link on its far side, so it tells each.
 //!
 //! The word is repeated while a link is behind, and its hearer forgets it after `RELAY_NEWS_LIFETIME`. So one that is
 //! lost costs a second at most.

@@ -24,7 +24,7 @@ struct Open {
 const FIRST_LINK: u64 = 1 << 63;
 /// Nothing says when a tunnel closes, but its router pings four times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// A router tries both backups, and keeps to one.
+/// A router tries both secondaries, and keeps to one.
 const TRIAL: Duration = Duration::from_secs(1);
 /// More than any link holds, and safe to add to.
 const BACKLOG_BYTES_MAX: usize = 1 << 30;

@@ -72,7 +72,7 @@ impl Membership {
     }
 }
 
-/// A digest of a term, and of which nodes and disks a member takes for its group. A primary and a backup that give the same one
+/// A digest of a term, and of which nodes and disks a member takes for its group. A primary and a secondary that give the same one
 /// are a majority, so no later primary had been elected before the first of them gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration(#[serde(with = "postcard::fixint::le")] pub u64);

@@ -22,7 +22,7 @@ impl Place {
 pub struct Lead {
     pub term: Term,
     pub place: Place,
-    /// The backups that have been well, and level with the primary, for some seconds.
+    /// The secondaries that have been well, and level with the primary, for some seconds.
     pub successors: Vec<(MemberId, Place)>,
     /// Whether they are well or not.
     pub backups_zones: Vec<u32>,

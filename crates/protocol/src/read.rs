@@ -86,7 +86,7 @@ pub struct Read {
     pub page_documents_max: u32,
     /// Whether the reader heeds `Page::later_parts`.
     pub may_split: bool,
-    /// Whether it would take later pages from a backup, given a `Page::read_index`.
+    /// Whether it would take later pages from a secondary, given a `Page::read_index`.
     pub may_use_backups: bool,
     /// For a fresh read: the primary need not confirm that it leads, since the reader checks `Page::configuration`.
     pub reader_confirms: bool,
@@ -249,14 +249,14 @@ pub struct CommittedEntry {
     pub index: LogIndex,
 }
 
-/// A later page of a read, for a backup.
+/// A later page of a read, for a secondary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupRead {
     pub read: Read,
     pub read_index: ReadIndex,
 }
 
-/// A backup gives no errors: only the primary's are sure to be current.
+/// A secondary gives no errors: only the primary's are sure to be current.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BackupPage {
     Read(Box<Page>, Effort),

@@ -38,14 +38,14 @@ pub enum Rule {
     HideOverlay,
     /// A fresh read is answered only by a primary that has confirmed that it still leads.
     ConfirmLeadership,
-    /// Or else its page is used only if a backup gave the same configuration as its primary.
+    /// Or else its page is used only if a secondary gave the same configuration as its primary.
     ConfirmPages,
-    /// A read is passed to backups only once all that was staged before it is majority-committed.
+    /// A read is passed to secondaries only once all that was staged before it is majority-committed.
     ReplicateReadIndex,
-    /// A backup reads a page only once it has applied the entry that the read was admitted at.
+    /// A secondary reads a page only once it has applied the entry that the read was admitted at.
     AwaitReadIndex,
-    /// A backup gives a page only if its time and its indexes were still readable after it was read.
-    RecheckBackupPage,
+    /// A secondary gives a page only if its time and its indexes were still readable after it was read.
+    RecheckSecondaryPage,
     /// A group whose trimmed page may have left out part of the answer is asked again.
     RefillTrimmedPages,
     /// A list of shard keys is divided among their present owners only for a time since the last move.
@@ -56,8 +56,8 @@ pub enum Rule {
     FreshAboveDecided,
     /// A transaction shows no result of a write until its primary is known to have led since the transaction began.
     ConfirmLocks,
-    /// A backup shows that only if it knows the same members and disks as the primary does.
-    ConfirmByPresentBackup,
+    /// A secondary shows that only if it knows the same members and disks as the primary does.
+    ConfirmByPresentSecondary,
     /// What a transaction reads is checked up to its group's answer to a freshness probe.
     CheckReadsAreCurrent,
     /// So is the search of a write that matched nothing.
@@ -313,7 +313,7 @@ impl Rule {
     /// These matter only for a unique index that spans groups.
     pub const FOR_SPANNING_INDEXES: &[Rule] = &[Rule::CheckRivals, Rule::HeedFences];
 
-    /// All the others, but for `ReplicateReadIndex` and `RecheckBackupPage`, which the shard's tests switch off.
+    /// All the others, but for `ReplicateReadIndex` and `RecheckSecondaryPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[
         Rule::ReplicatePrepare,
         Rule::CheckHolder,
@@ -333,7 +333,7 @@ impl Rule {
         Rule::FreshAboveCommitted,
         Rule::FreshAboveDecided,
         Rule::ConfirmLocks,
-        Rule::ConfirmByPresentBackup,
+        Rule::ConfirmByPresentSecondary,
         Rule::CheckReadsAreCurrent,
         Rule::CheckMissesAreCurrent,
         Rule::CheckLockedAreAll,

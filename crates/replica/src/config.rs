@@ -32,16 +32,16 @@ pub struct ReplicaConfig {
     pub log_retention_bytes: u64,
     /// Up to this much more is kept for an hour, as the disk allows; see `retention`.
     pub log_extension_bytes: u64,
-    /// Recent entries kept in memory for backups that lag. Older ones are read from the log's files.
+    /// Recent entries kept in memory for secondaries that lag. Older ones are read from the log's files.
     pub entry_cache_bytes: usize,
     /// With less free space than this, the group refuses new client writes, and with half of it new votes.
     pub disk_reserve_bytes: u64,
 
     pub heartbeat: Duration,
-    /// A backup stands for election after hearing nothing for between 1 and 1.4 times this.
+    /// A secondary stands for election after hearing nothing for between 1 and 1.4 times this.
     pub election_timeout: Duration,
-    /// A commit needs only one backup, so the other is sent its entries this often, and syncs them together.
-    pub second_backup_delay: Duration,
+    /// A commit needs only one secondary, so the other is sent its entries this often, and syncs them together.
+    pub trailing_delay: Duration,
 
     /// The most; see `strain`.
     pub resync_bytes_per_second: u64,
@@ -75,7 +75,7 @@ impl ReplicaConfig {
             disk_reserve_bytes: 256 * MIB,
             heartbeat: Duration::from_millis(150),
             election_timeout: Duration::from_millis(1000),
-            second_backup_delay: Duration::from_millis(10),
+            trailing_delay: Duration::from_millis(10),
             resync_bytes_per_second: 1024 * MIB,
             resync_chunk_bytes: 256 << 10,
         }

@@ -3,7 +3,7 @@
 //! Invariant: a round is confirmed only when a majority has said, after it began, that it has seen no later term. Any
 //! successor needs a vote from one of them, so none had been elected when the round began.
 //!
-//! A backup answers from memory: what it remembers is never behind what it has promised. One is asked, in the same
+//! A secondary answers from memory: what it remembers is never behind what it has promised. One is asked, in the same
 //! write as its entries; all are asked if it does not answer promptly.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -23,15 +23,15 @@ pub(crate) struct Confirmations {
     pub(crate) resend_at: Option<Instant>,
 }
 
-const FIRST_BACKUP_PATIENCE: Duration = Duration::from_millis(5);
+const FIRST_SECONDARY_PATIENCE: Duration = Duration::from_millis(5);
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Begins a round, which has succeeded once `is_confirming` is false while this term's `is_primary` lasts.
     pub fn confirm(&mut self) {
-        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
+        let Some(first) = self.leading.as_ref().map(|leading| leading.first_secondary) else { return };
         self.counters.confirmations += 1;
         self.confirmations.latest_round += 1;
-        self.confirmations.resend_at = Some(self.now + FIRST_BACKUP_PATIENCE);
+        self.confirmations.resend_at = Some(self.now + FIRST_SECONDARY_PATIENCE);
         let ask = Body::Confirm { term: self.term(), round: self.confirmations.latest_round };
         if first == self.config.member || self.peers_needed() > 1 {
             self.send_to_all(&ask)
@@ -44,7 +44,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn configuration(&self) -> Option<Configuration> {
         let mut digest = DefaultHasher::new();
         (self.group_incarnation()?.0, self.term().0).hash(&mut digest);
-        if Rule::ConfirmByPresentBackup.holds() {
+        if Rule::ConfirmByPresentSecondary.holds() {
             self.membership().version().hash(&mut digest);
             for member in (1..=self.group_size() as u64).map(MemberId) {
                 let disk = self.disk_generation_of(member);
@@ -55,7 +55,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// A primary that has stepped down must not count twice.
-    pub fn configuration_as_backup(&mut self) -> Option<Configuration> {
+    pub fn configuration_as_secondary(&mut self) -> Option<Configuration> {
         self.stop_if_machine_is_restored();
         self.primary().filter(|&primary| primary != self.config.member).and_then(|_| self.configuration())
     }
@@ -79,14 +79,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_confirmed(&mut self, from: MemberId, term: Term, round: u64) {
         let votes = self.size.votes(from);
-        let Some(backup) = self.heard_from_backup(from, term).filter(|_| votes) else { return };
-        backup.confirmed_round = backup.confirmed_round.max(round);
+        let Some(secondary) = self.heard_from_secondary(from, term).filter(|_| votes) else { return };
+        secondary.confirmed_round = secondary.confirmed_round.max(round);
         let (latest, needed, usable) =
             (self.confirmations.latest_round, self.peers_needed(), self.is_replicating_to(from));
         let Some(leading) = &mut self.leading else { return };
-        let answers = leading.backups.iter().filter(|backup| backup.confirmed_round == latest).count();
+        let answers = leading.secondaries.iter().filter(|secondary| secondary.confirmed_round == latest).count();
         if answers >= needed && self.confirmations.resend_at.take().is_some() && usable {
-            leading.first_backup = from;
+            leading.first_secondary = from;
         }
     }
 }

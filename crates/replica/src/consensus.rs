@@ -19,11 +19,11 @@ use crate::{Fatal, Replica, ReplicaConfig};
 pub(crate) struct RaftStorage<F> {
     pub(crate) log: Log<F>,
     members: ConfState,
-    /// Read back for backups during the present step.
+    /// Read back for secondaries during the present step.
     read_bytes: Cell<usize>,
 }
 
-/// A backup that is catching up is sent about this much for each acknowledgement, so that clients are not kept waiting.
+/// A secondary that is catching up is sent about this much for each acknowledgement, so that clients are not kept waiting.
 const STEP_READ_BYTES_MAX: usize = 1 << 20;
 /// More elections than a group could hold in a century.
 const TERM_LEAP_MAX: u64 = 1 << 36;
@@ -73,7 +73,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.absorb();
     }
 
-    /// Backups otherwise hear of a commit only with the next entry or heartbeat.
+    /// Secondaries otherwise hear of a commit only with the next entry or heartbeat.
     pub fn announce_commit(&mut self) {
         self.hurry_next_entry();
         if self.is_primary() {
@@ -139,7 +139,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 let through = LogPosition { term: self.log().term(index).unwrap_or_default(), index };
                 self.send_once_durable(to, Body::Appended { term, through });
             }
-            // It promises nothing, so a backup with a slow disk does not look dead.
+            // It promises nothing, so a secondary with a slow disk does not look dead.
             MessageType::MsgHeartbeatResponse => self.send(to, Body::HeartbeatReply { term, health: self.health() }),
             MessageType::MsgRequestPreVote => {
                 self.send(to, Body::RequestVote { term, end: position(message.index), campaign: Campaign::PreVote });

@@ -129,8 +129,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         let place = self.config.place;
         // Nothing is to be gained where all the members share a machine.
-        let is_spread = leading.backups.iter().any(|secondary| secondary.health.place != place);
-        for secondary in leading.backups.iter_mut().filter(|_| is_spread) {
+        let is_spread = leading.secondaries.iter().any(|secondary| secondary.health.place != place);
+        for secondary in leading.secondaries.iter_mut().filter(|_| is_spread) {
             let (to_it, to_others) =
                 (self.echoes.delay_to(secondary.member), self.echoes.delay_but_for(secondary.member));
             let Standing { reported, quicker, slower } = &mut secondary.standing;
@@ -152,13 +152,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// The two change places by themselves only if the first is later than the second's batch.
     fn favour_quick_secondary(&mut self) {
-        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
-        let is_slow = self.voting_backups().any(|it| it.member == first && it.standing.slower.holds());
+        let Some(first) = self.leading.as_ref().map(|leading| leading.first_secondary) else { return };
+        let is_slow = self.voting_secondaries().any(|it| it.member == first && it.standing.slower.holds());
         let better = self
-            .voting_backups()
+            .voting_secondaries()
             .find(|it| is_slow && it.is_fit_and_level() && !it.standing.slower.holds() && !it.health.disk_slow);
         if let Some((better, leading)) = better.map(|it| it.member).zip(self.leading.as_mut()) {
-            leading.first_backup = better;
+            leading.first_secondary = better;
         }
     }
 
@@ -172,7 +172,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_delay(&mut self, from: MemberId, delay: Duration) {
         if let Some(leading) = &mut self.leading {
             // The bound keeps a peer's nonsense from overflowing the comparisons.
-            leading.backup_mut(from).standing.reported = Some(delay.min(REST_MAX));
+            leading.secondary_mut(from).standing.reported = Some(delay.min(REST_MAX));
         }
     }
 }

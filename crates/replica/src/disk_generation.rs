@@ -11,7 +11,7 @@
 //!
 //! Among five, one peer may not have been asked, and may still be counting the earlier disk's vote or acknowledgement. To finish a
 //! majority it needs a member that was asked. So messages there name every voter's number, and the receiver first learns any that it lacks.
-//! Among three, acknowledgements do: a primary whose own sync is late commits on both backups', and after a crash its answer would not cover them.
+//! Among three, acknowledgements do: a primary whose own sync is late commits on both secondaries', and after a crash its answer would not cover them.
 //!
 //! A run that is told of a later disk generation than its own may have an old disk, and goes back to the gate. There it waits for
 //! as long as its rival is running, or the two would turn each other out for ever. Silence is no sign that the rival has stopped:
@@ -175,7 +175,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.send_to_run(peer, run, Body::Outranked { rival, addresses: self.addresses() });
     }
 
-    /// Returns whether it may be. Two backups do not otherwise speak to each other, and a lost link proves nothing.
+    /// Returns whether it may be. Two secondaries do not otherwise speak to each other, and a lost link proves nothing.
     fn ask_if_running(&mut self, member: MemberId) -> bool {
         let (now, patience) = (self.now, self.election_timeouts(ACTIVE_FOR));
         let peer = self.peer_mut(member);

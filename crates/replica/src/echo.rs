@@ -1,6 +1,6 @@
 //! Finding the member that is slow to answer, whether its link is slow or lossy or its processor starved.
 //!
-//! A primary times an echo from each backup at every heartbeat. If both are often late, that may be its own fault or
+//! A primary times an echo from each secondary at every heartbeat. If both are often late, that may be its own fault or
 //! the whole network's, so it asks them to time each other. If it goes on being late while they are prompt, it is the
 //! one to blame. Both must be true of the same stretch of time: they miss the start of any spell of lateness, and are
 //! prompt now and then by chance.
@@ -51,7 +51,7 @@ struct Path {
     score: u32,
     /// From when the score reaches `SLOW` until it is back at zero.
     is_slow: bool,
-    /// Kept like the score, but only since the backups were last anything but prompt with each other.
+    /// Kept like the score, but only since the secondaries were last anything but prompt with each other.
     blame: u32,
     times: Recent,
     /// The least time that it has ever shown.
@@ -75,7 +75,7 @@ const LONG_TURN: Duration = Duration::from_millis(10);
 /// An echo waits for the turn in which it is due, for the end of the one that sends it, and for the one in which it returns.
 const TURNS_IN_ECHO: u32 = 3;
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
-/// At 80 Mbit/s, shared by two backups. A link that takes longer is to blame after all.
+/// At 80 Mbit/s, shared by two secondaries. A link that takes longer is to blame after all.
 const SENDING_PER_MIB: Duration = Duration::from_millis(200);
 const SENDING_MAX: Duration = Duration::from_secs(4);
 const DISTRUSTED_FOR: Duration = Duration::from_secs(5);

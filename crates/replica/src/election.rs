@@ -28,11 +28,11 @@ pub(crate) struct ElectionTimer {
 
 // All in election timeouts.
 const SILENCE: Range<f64> = 1.0..1.4;
-/// Shorter than any `SILENCE`, so that the first backup to time out finds the other willing.
+/// Shorter than any `SILENCE`, so that the first secondary to time out finds the other willing.
 const LOYALTY: f64 = 0.75;
 const RETRY: Range<f64> = 0.15..0.4;
 const SOON: Range<f64> = 0.005..0.05;
-/// Long enough for the other backup to have reached the same verdict.
+/// Long enough for the other secondary to have reached the same verdict.
 const AFTER_VERDICT: Range<f64> = 0.025..0.05;
 const BACKOFF_MAX: u32 = 4;
 
@@ -41,8 +41,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now;
         self.suspect_primary(member);
         self.peers.iter_mut().filter(|peer| peer.member == member).for_each(|peer| peer.active_at = None);
-        for backup in self.leading.iter_mut().flat_map(|leading| &mut leading.backups) {
-            backup.health.caught_up &= backup.member != member;
+        for secondary in self.leading.iter_mut().flat_map(|leading| &mut leading.secondaries) {
+            secondary.health.caught_up &= secondary.member != member;
         }
     }
 

@@ -1,7 +1,7 @@
-//! Giving up the lead on purpose: before an exit, or when a backup would serve better, because this member's disk is in
+//! Giving up the lead on purpose: before an exit, or when a secondary would serve better, because this member's disk is in
 //! trouble or slow, its answers are late, or routers cannot reach it.
 //!
-//! The primary stops proposing, brings one backup level, and tells it to stand at once. The gap is two syncs and
+//! The primary stops proposing, brings one secondary level, and tells it to stand at once. The gap is two syncs and
 //! three round trips.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::consensus::raft_message;
 use crate::processor::UNCROWDED_WAIT_MAX;
-use crate::replication::Backup;
+use crate::replication::Secondary;
 use crate::resize::Size;
 use crate::{ProcessorUse, Replica};
 
@@ -20,7 +20,7 @@ use crate::{ProcessorUse, Replica};
 pub(crate) struct Handover {
     /// When the attempt under way is given up.
     attempt_until: Instant,
-    /// The backup that was last asked. If it has not taken over, another is preferred.
+    /// The secondary that was last asked. If it has not taken over, another is preferred.
     asked: Option<MemberId>,
     /// When it stops waiting for a successor and exits anyway.
     retire_by: Option<Instant>,
@@ -87,7 +87,7 @@ impl Handover {
     }
 }
 
-impl Backup {
+impl Secondary {
     fn is_emptied(&self) -> bool {
         self.health.reluctance == Reluctance::MachineEmptied
     }
@@ -98,7 +98,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn retire(&mut self, now: Instant) {
         self.now = now;
         if !self.handover.is_retiring() {
-            let responsive = self.leading.iter().flat_map(|leading| &leading.backups).any(|b| b.is_responsive());
+            let responsive = self.leading.iter().flat_map(|leading| &leading.secondaries).any(|b| b.is_responsive());
             self.handover.retire_by = Some(if responsive { now + self.election_timeouts(RETIREMENT) } else { now });
             self.tend_handover();
         }
@@ -114,10 +114,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         self.raft.abort_leader_transfer();
-        let well = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
+        let well =
+            self.voting_secondaries().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let well = well.count();
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
-        let answering = || self.voting_backups().filter(|b| b.is_responsive());
+        let answering = || self.voting_secondaries().filter(|b| b.is_responsive());
         let are_disks_quick = !answering().any(|b| b.health.disk_slow);
         let are_prompt = answering().count() > self.peers_needed() && answering().all(|b| b.health.prompt);
         let is_slowest = self.syncer.is_too_slow_to_lead() && are_disks_quick;
@@ -130,13 +131,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let is_unwell = self.is_full_or_log_stalled() || is_slowest || is_sluggish;
         let must_go = self.handover.is_retiring() || self.is_full_or_log_stalled() || self.is_store_stuck();
         // Without its own disk the group needs a majority of the others, so it stays unless they are well. But a
-        // backup needs no store to count towards a majority.
+        // secondary needs no store to count towards a majority.
         let troubled = rested && (is_unwell && well > self.peers_needed() || self.is_store_stuck() && well > 0);
-        let Some(successor) = self.best_backup(must_go) else { return };
+        let Some(successor) = self.best_secondary(must_go) else { return };
         let RouterLinks { direct, relayed } = self.handover.router_links;
         if self.handover.is_retiring() || troubled {
             if troubled {
-                tracing::warn!(slow_disk = is_slowest, late_answers = is_sluggish, "a backup would serve better");
+                tracing::warn!(slow_disk = is_slowest, late_answers = is_sluggish, "a secondary would serve better");
             }
             self.transfer_to(successor.member);
         } else if relayed > direct && successor.health.router_links > direct && self.is_as_well(successor) {
@@ -146,7 +147,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.handover.is_wanted |= self.is_steady(successor);
         } else if self.is_on_quicker_machine(successor) && self.handover.relieved_at.is_none() {
             if self.handover.stepped_down_until <= self.now {
-                tracing::warn!(successor = successor.member.0, "a backup's machine answers sooner than this one");
+                tracing::warn!(successor = successor.member.0, "a secondary's machine answers sooner than this one");
             }
             let rested_at = self.now + self.delays.rest();
             self.handover.stepped_down_until = rested_at.max(self.handover.stepped_down_until);
@@ -161,24 +162,26 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Asks to give way, and is then for a while not given the lead for the sake of balance.
     pub fn ask_to_step_down(&mut self) {
-        if self.best_backup(false).is_some_and(Backup::is_fit) {
+        if self.best_secondary(false).is_some_and(Secondary::is_fit) {
             (self.handover.is_wanted, self.handover.stepped_down_until) = (true, self.now + STEP_DOWN);
         }
     }
 
-    fn is_steady(&self, backup: &Backup) -> bool {
-        self.is_as_well(backup)
-            && backup.steady_heartbeats >= STEADY_HEARTBEATS
-            && backup.health.router_links >= self.handover.router_links.direct
+    fn is_steady(&self, secondary: &Secondary) -> bool {
+        self.is_as_well(secondary)
+            && secondary.steady_heartbeats >= STEADY_HEARTBEATS
+            && secondary.health.router_links >= self.handover.router_links.direct
     }
 
-    fn is_on_quicker_machine(&self, backup: &Backup) -> bool {
-        backup.standing.quicker.holds() && backup.health.place != self.config.place && self.is_willing(backup)
+    fn is_on_quicker_machine(&self, secondary: &Secondary) -> bool {
+        secondary.standing.quicker.holds() && secondary.health.place != self.config.place && self.is_willing(secondary)
     }
 
     /// It may be given the lead for the sake of balance or of speed.
-    fn is_willing(&self, backup: &Backup) -> bool {
-        self.is_steady(backup) && backup.health.reluctance == Reluctance::None && !backup.standing.slower.holds()
+    fn is_willing(&self, secondary: &Secondary) -> bool {
+        self.is_steady(secondary)
+            && secondary.health.reluctance == Reluctance::None
+            && !secondary.standing.slower.holds()
     }
 
     pub fn set_router_links(&mut self, links: RouterLinks) {
@@ -190,15 +193,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.processor.set(latest);
     }
 
-    /// Whether it leads, and the backups that answer all have a processor as soon as they want one.
-    pub fn has_uncrowded_backups(&self) -> bool {
-        let answering = self.voting_backups().filter(|backup| backup.is_responsive());
-        answering.map(|backup| backup.health.processor_wait).max().is_some_and(|wait| wait < UNCROWDED_WAIT_MAX)
+    /// Whether it leads, and the secondaries that answer all have a processor as soon as they want one.
+    pub fn has_uncrowded_secondaries(&self) -> bool {
+        let answering = self.voting_secondaries().filter(|secondary| secondary.is_responsive());
+        answering.map(|secondary| secondary.health.processor_wait).max().is_some_and(|wait| wait < UNCROWDED_WAIT_MAX)
     }
 
     /// It would have no reason to hand the lead back.
-    fn is_as_well(&self, backup: &Backup) -> bool {
-        backup.is_fit() && (!backup.health.disk_slow || self.syncer.is_slow()) && !self.echoes.is_laggard(backup.member)
+    fn is_as_well(&self, secondary: &Secondary) -> bool {
+        secondary.is_fit()
+            && (!secondary.health.disk_slow || self.syncer.is_slow())
+            && !self.echoes.is_laggard(secondary.member)
     }
 
     /// Whether `give_way` has been asked for since the last call.
@@ -207,24 +212,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub fn has_successor(&self) -> bool {
-        self.best_backup(true).is_some()
+        self.best_secondary(true).is_some()
     }
 
     /// `None` unless it leads a group that is in more than one place.
     pub fn lead(&self) -> Option<Lead> {
         let place = self.config.place;
-        let elsewhere = || self.voting_backups().filter(|backup| backup.health.place != place);
-        let willing = elsewhere().filter(|backup| self.is_willing(backup));
-        let successors = willing.map(|backup| (backup.member, backup.health.place)).collect();
-        let backups_zones = elsewhere().map(|backup| backup.health.place.zone).collect();
+        let elsewhere = || self.voting_secondaries().filter(|secondary| secondary.health.place != place);
+        let willing = elsewhere().filter(|secondary| self.is_willing(secondary));
+        let successors = willing.map(|secondary| (secondary.member, secondary.health.place)).collect();
+        let backups_zones = elsewhere().map(|secondary| secondary.health.place.zone).collect();
         elsewhere().next().map(|_| Lead { term: self.term(), place, successors, backups_zones })
     }
 
-    /// Makes one attempt to hand over, to that backup or else to the best.
+    /// Makes one attempt to hand over, to that secondary or else to the best.
     pub fn give_way(&mut self, successor: Option<MemberId>) {
         if self.leading.is_some()
             && self.now >= self.handover.attempt_until
-            && !self.voting_backups().any(|b| Some(b.member) == successor && b.is_emptied())
+            && !self.voting_secondaries().any(|b| Some(b.member) == successor && b.is_emptied())
             && let Some(successor) = successor.or_else(|| self.choose_successor())
         {
             self.transfer_to(successor);
@@ -236,15 +241,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.handovers += 1;
         self.handover.asked = Some(successor);
         self.handover.attempt_until = self.now + self.election_timeouts(ATTEMPT);
-        self.send_delayed(self.now + self.config.second_backup_delay);
+        self.send_delayed(self.now + self.config.trailing_delay);
         self.step(raft_message(MessageType::MsgTransferLeader, successor, Term(0)));
     }
 
     /// Steps down at once, because it must not serve any more.
     pub fn resign(&mut self) {
         if self.leading.is_some() {
-            self.send_delayed(self.now + self.config.second_backup_delay);
-            if let Some(successor) = self.best_backup(true).map(|backup| backup.member) {
+            self.send_delayed(self.now + self.config.trailing_delay);
+            if let Some(successor) = self.best_secondary(true).map(|secondary| secondary.member) {
                 self.raft.send_timeout_now(successor.0);
             }
             self.become_follower(self.term());
@@ -252,12 +257,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn choose_successor(&self) -> Option<MemberId> {
-        // An operator's wish can wait for a backup that has faltered during the drain. A replacement may have no other to wait for.
-        self.best_backup(self.handover.reluctance(self.now) == Reluctance::None).map(|backup| backup.member)
+        // An operator's wish can wait for a secondary that has faltered during the drain. A replacement may have no other to wait for.
+        self.best_secondary(self.handover.reluctance(self.now) == Reluctance::None).map(|secondary| secondary.member)
     }
 
-    fn best_backup(&self, may_be_emptied: bool) -> Option<&Backup> {
-        let able = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable);
+    fn best_secondary(&self, may_be_emptied: bool) -> Option<&Secondary> {
+        let able = self.voting_secondaries().filter(|b| b.is_responsive() && b.health.electable);
         let failed =
             self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
         able.filter(|b| may_be_emptied || !b.is_emptied()).max_by_key(|b| {

@@ -22,7 +22,7 @@ pub(crate) struct KnownCommit {
     committed: LogPosition,
     /// It has stopped a campaign since a primary last spoke.
     has_vetoed: bool,
-    /// `committed`, as it was then. A backup under load is always a little behind, and that is not worth a sync.
+    /// `committed`, as it was then. A secondary under load is always a little behind, and that is not worth a sync.
     at_last_tick: LogPosition,
     next_store: Instant,
 }

@@ -34,7 +34,7 @@ use crate::gate::Gate;
 use crate::message::{Application, Body, Invitation, PeerMessage};
 use crate::resize::Size;
 
-/// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
+/// In election timeouts. A new primary refuses until it has heard from its secondaries, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
 /// In election timeouts. It applies at every heartbeat, so after a longer pause the refusals are counted afresh.
 const REFUSAL_LAPSES: f64 = 1.0;
@@ -393,9 +393,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Until the newcomer has caught up, the others must make a majority.
     pub(crate) fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
         self.size.votes(member).then_some(())?;
-        let others = || self.voting_backups().filter(|backup| backup.member != member);
-        let is_short = others().filter(|backup| backup.is_fit_and_level()).count() < self.peers_needed();
-        let unfit = others().find(|backup| is_short && !backup.is_fit_and_level());
+        let others = || self.voting_secondaries().filter(|secondary| secondary.member != member);
+        let is_short = others().filter(|secondary| secondary.is_fit_and_level()).count() < self.peers_needed();
+        let unfit = others().find(|secondary| is_short && !secondary.is_fit_and_level());
         let unfit = if self.has_disk_trouble() { self.config.member } else { unfit?.member };
         Some(format!(
             "a majority needs member {member}, because member {unfit} is down, catching up or has disk trouble; \

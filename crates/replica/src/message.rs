@@ -298,11 +298,11 @@ pub(crate) struct Heartbeat {
     pub(crate) base: LogPosition,
     /// Every member holds this much.
     pub(crate) replicated: LogIndex,
-    /// Too few backups can take entries, so nothing commits until one has resynced.
+    /// Too few secondaries can take entries, so nothing commits until one has resynced.
     pub(crate) starved: bool,
     /// The addressee answers, and has acknowledged all that was committed a few beats ago.
     pub(crate) keeps_up: bool,
-    /// Every backup's echoes are late, so they are to time each other's.
+    /// Every secondary's echoes are late, so they are to time each other's.
     pub(crate) sluggish: bool,
 }
 
@@ -317,7 +317,7 @@ pub(crate) struct Health {
     pub(crate) free_bytes: Option<u64>,
     /// Its log ends before the primary's begins, so entries are no use to it yet.
     pub(crate) out_of_reach: bool,
-    /// It has timed the other backups' echoes, as a sluggish primary asked, and they are prompt.
+    /// It has timed the other secondaries' echoes, as a sluggish primary asked, and they are prompt.
     pub(crate) prompt: bool,
     /// How long its thread waits for a processor each time.
     pub(crate) processor_wait: Duration,
@@ -329,7 +329,7 @@ pub(crate) struct Health {
 pub(crate) enum Campaign {
     PreVote,
     Election,
-    /// At the primary's request, so its backups need not wait for it to fall silent.
+    /// At the primary's request, so its secondaries need not wait for it to fall silent.
     Handover,
 }
 

@@ -1,7 +1,7 @@
 //! Whether a member that is late is so through its own work, which would follow the lead to any other.
 //!
 //! It is if its thread has had a good share of a processor. But on a crowded machine little work fills a thread, which
-//! waits its turn for each piece. Then it matters whether the backups' machines are any less crowded.
+//! waits its turn for each piece. Then it matters whether the secondaries' machines are any less crowded.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ pub(crate) struct Processor {
 const WORKING_SHARE: f64 = 1.0 / 3.0;
 /// A thread that wants a processor for the first share, and has one for the second, is full of work. Each of its steps is stretched by its waits.
 const FULL_SHARES: (f64, f64) = (0.75, 0.1);
-/// On one machine a backup waits several times less than its primary, since a scheduler favours a thread that mostly
+/// On one machine a secondary waits several times less than its primary, since a scheduler favours a thread that mostly
 /// sleeps. On an idle one it waits hundreds of times less than a starved primary does.
 const WAIT_RATIO_MAX: u32 = 16;
 /// A sync or an echo waits for a processor a few times, and some waits are several times the average. What is later than
@@ -47,14 +47,14 @@ impl Processor {
         self.latest.wait
     }
 
-    /// How much lateness its work can account for, given the shortest wait of any backup, if it leads.
-    pub(crate) fn judge_excuse(&mut self, now: Instant, backups_wait: Option<Duration>) -> Duration {
+    /// How much lateness its work can account for, given the shortest wait of any secondary, if it leads.
+    pub(crate) fn judge_excuse(&mut self, now: Instant, secondaries_wait: Option<Duration>) -> Duration {
         let ProcessorUse { running, queued, wait } = self.latest;
-        let backups_wait = backups_wait.filter(|_| running + queued >= WORKING_SHARE);
-        if backups_wait.is_some_and(|theirs| wait / WAIT_RATIO_MAX <= theirs) {
+        let secondaries_wait = secondaries_wait.filter(|_| running + queued >= WORKING_SHARE);
+        if secondaries_wait.is_some_and(|theirs| wait / WAIT_RATIO_MAX <= theirs) {
             self.crowded_alike_until = now + CROWDING_REMEMBERED_FOR;
         }
-        let is_crowded_alike = backups_wait.is_some() && now < self.crowded_alike_until;
+        let is_crowded_alike = secondaries_wait.is_some() && now < self.crowded_alike_until;
         let is_full = running + queued >= FULL_SHARES.0 && running >= FULL_SHARES.1;
         if running >= WORKING_SHARE || is_crowded_alike && is_full {
             Duration::MAX

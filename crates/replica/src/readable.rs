@@ -1,4 +1,4 @@
-//! When a backup's store may be read for a router.
+//! When a secondary's store may be read for a router.
 //!
 //! Invariant: a store holds a prefix of the majority-committed log. So one whose last entry is of some term holds every
 //! earlier entry that the primary of that term had. An entry of a later term proves nothing, since an operator may have

@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Now, PeerClocks, Term, Witnesses};
+use waybill_protocol::{ClockPeers, Instant, LogIndex, MemberId, Membership, Now, PeerClocks, Term};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::apply::Applier;
@@ -41,7 +41,7 @@ pub struct Replica<S, F: LogFiles, M> {
     /// Replicas only carry wall clocks between their nodes, and decide nothing by them.
     /// Read together, which `now` and the wall clock need not be.
     pub(crate) clocks: Now,
-    pub(crate) witnesses: Witnesses<MemberId>,
+    pub(crate) clock_peers: ClockPeers<MemberId>,
     pub(crate) random: SmallRng,
     pub(crate) incarnation: Incarnation,
     pub(crate) store: S,
@@ -115,7 +115,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let mut replica = Self {
             now,
             clocks: Now::default(),
-            witnesses: Witnesses::default(),
+            clock_peers: ClockPeers::default(),
             incarnation: Incarnation(random.random()),
             store,
             mark,
@@ -183,11 +183,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         if let Body::Echo { round } = message.body {
-            self.witnesses.note_answer(from, round);
+            self.clock_peers.note_answer(from, round);
         }
         let theirs = Now { instant: Instant(message.uptime), wall: message.wall };
         if from.0 <= self.group_size() as u64 {
-            self.witnesses.hear_both_clocks(now, from, theirs, message.sender.0);
+            self.clock_peers.hear_both_clocks(now, from, theirs, message.sender.0);
         }
         // A node that has been replaced, or is applying, goes by the same number as the member.
         let is_from_member = !message.body.is_about_membership();
@@ -340,7 +340,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// What the other members' wall clocks say. A primary has heard from at least one.
     pub fn peer_clocks(&self) -> PeerClocks {
-        self.witnesses.peer_clocks()
+        self.clock_peers.peer_clocks()
     }
 
     pub fn term(&self) -> Term {

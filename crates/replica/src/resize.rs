@@ -18,7 +18,7 @@ use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::peers::Peer;
-use crate::replication::Backup;
+use crate::replication::Secondary;
 
 const FOUNDERS: usize = Membership::FOUNDERS;
 
@@ -81,8 +81,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// None unless it leads.
-    pub(crate) fn voting_backups(&self) -> impl Iterator<Item = &Backup> {
-        self.leading.iter().flat_map(|leading| &leading.backups).filter(|backup| self.size.votes(backup.member))
+    pub(crate) fn voting_secondaries(&self) -> impl Iterator<Item = &Secondary> {
+        self.leading
+            .iter()
+            .flat_map(|leading| &leading.secondaries)
+            .filter(|secondary| self.size.votes(secondary.member))
     }
 
     /// Follows the membership that has just been adopted or loaded.
@@ -94,15 +97,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let others: Vec<_> = size.members().filter(|member| *member != self.config.member).collect();
         for removed in self.peers.extract_if(.., |peer| !others.contains(&peer.member)) {
-            self.witnesses.dismiss(removed.member);
+            self.clock_peers.dismiss(removed.member);
         }
         let added = &others[self.peers.len()..];
         self.peers.extend(added.iter().map(|&member| Peer::new(member, self.random.random())));
         self.echoes.set_peers(others.iter().copied().filter(|member| size.votes(*member)));
         if let Some(leading) = &mut self.leading {
-            leading.backups.truncate(others.len());
-            leading.backups.extend(added.iter().copied().map(Backup::new));
-            leading.first_backup = self.config.member;
+            leading.secondaries.truncate(others.len());
+            leading.secondaries.extend(added.iter().copied().map(Secondary::new));
+            leading.first_secondary = self.config.member;
         }
         // A deposed primary may hear of two changes at once, and its old acknowledgements could make a majority of what is left.
         if old.voters != size.voters {
@@ -150,12 +153,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Whether it can propose a change now, and the members up to this one are all well and level.
     fn may_rely_on(&self, last: usize) -> bool {
-        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
-        let mut backups = backups.filter(|backup| backup.member.0 <= last as u64);
+        let secondaries = self.leading.iter().flat_map(|leading| &leading.secondaries);
+        let mut secondaries = secondaries.filter(|secondary| secondary.member.0 <= last as u64);
         // A change of voters forgets all acknowledgements, and any since has followed a sync of the membership.
         let have_synced = self.replacing.voters_sync <= self.log().durable_sync()
-            && backups.clone().all(|backup| self.matched(backup.member).0 > 0);
-        let are_well = backups.all(Backup::is_fit_and_level) && (have_synced || !Rule::SyncBeforeResizing.holds());
+            && secondaries.clone().all(|secondary| self.matched(secondary.member).0 > 0);
+        let are_well =
+            secondaries.all(Secondary::is_fit_and_level) && (have_synced || !Rule::SyncBeforeResizing.holds());
         are_well && self.may_propose() && !self.is_replacing() && !self.has_disk_trouble()
     }
 

@@ -172,7 +172,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let committed = self.last_committed();
         let needed = self.log().term(need).filter(|_| need <= committed.index);
         let needed = needed.map_or(committed, |term| LogPosition { term, index: need });
-        // A backup has more time to spare than the primary.
+        // A secondary has more time to spare than the primary.
         let suspect = self.resync.failed.or(self.resync.last_donor.filter(|_| self.applier.damage.is_some()));
         // After a failure they are tried in turn, since two of five may be down.
         let is_later = |member: MemberId| self.resync.failed.map_or(member.0 == self.raft.leader_id, |it| member < it);

@@ -16,7 +16,7 @@ use crate::Replica;
 
 /// Kept even when every member is level, so that one put back on a recent copy of its disk need not resync.
 const LEVEL_BYTES: u64 = 32 << 20;
-/// Kept beyond the retention for a backup that still answers.
+/// Kept beyond the retention for a secondary that still answers.
 const GRACE_BYTES: u64 = 256 << 20;
 /// Bounds what a restart has to apply again.
 const UNFLUSHED_BYTES_MAX: u64 = 256 << 20;
@@ -48,9 +48,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let has_room = !self.has_less_free_than(self.config.disk_reserve_bytes.saturating_mul(2));
         let limit = pins.filter(|_| has_room).map(|(index, _)| index).fold(persisted, Ord::min);
         // The log is of no use to one that is out of its reach, beyond what that one pins.
-        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
-        let answering = backups.filter(|backup| has_room && backup.is_responsive() && !backup.health.out_of_reach);
-        let answering = answering.map(|backup| self.matched(backup.member)).fold(limit, Ord::min);
+        let secondaries = self.leading.iter().flat_map(|leading| &leading.secondaries);
+        let answering =
+            secondaries.filter(|secondary| has_room && secondary.is_responsive() && !secondary.health.out_of_reach);
+        let answering = answering.map(|secondary| self.matched(secondary.member)).fold(limit, Ord::min);
         let base = self.log().base();
         let (extension, extended) = (self.extension_bytes(), self.log().bytes().saturating_sub(retention));
         let is_releasing = has_room && self.config.log_extension_bytes > 0 && extended > GRACE_BYTES;
@@ -85,7 +86,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if is_awaited && spare > 0 { allowed } else { 0 }
     }
 
-    /// The store has the entries that cannot be read, so the log does without them. A backup that needs them resyncs.
+    /// The store has the entries that cannot be read, so the log does without them. A secondary that needs them resyncs.
     fn drop_damage(&mut self, index: LogIndex, persisted: LogIndex) {
         while self.log().damaged_through().is_some() && self.log_mut().drop_segment(persisted) {}
         if self.log().damaged_through().is_some() {

@@ -1,6 +1,6 @@
 //! Giving up on a silent primary sooner than the election timeout, when routers are waiting for it too.
 //!
-//! No detector can tell a pause from a death. So a backup learns how long its group's members pause: after a silence
+//! No detector can tell a pause from a death. So a secondary learns how long its group's members pause: after a silence
 //! that ended by itself, it waits longer than that for some minutes. A group on crowded machines soon waits as long as
 //! the timeout would, and one needless election prevents the next.
 

@@ -26,11 +26,11 @@ pub struct ReplicaStatus {
     pub last_index: LogIndex,
     pub majority_committed: LogIndex,
     pub applied: LogIndex,
-    /// Entries not yet applied here; on a primary, entries that its slowest backup lacks.
+    /// Entries not yet applied here; on a primary, entries that its slowest secondary lacks.
     pub lag_entries: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
-    /// It is primary, and its own disk or too many of its backups' are full.
+    /// It is primary, and its own disk or too many of its secondaries' are full.
     pub refuses_writes: bool,
     /// It did catch up, but has since been cut off or left behind, so the group cannot spare another member.
     pub fallen_behind: bool,
@@ -53,7 +53,8 @@ pub enum State {
     /// Elected, and has applied an entry of its own term.
     Primary,
     /// A voter that has caught up since it started.
-    Backup,
+    #[serde(rename = "backup")]
+    Secondary,
     Recovering,
 }
 
@@ -71,7 +72,7 @@ pub struct Counters {
     pub early_suspicions: u64,
     /// Times that it stopped being primary.
     pub step_downs: u64,
-    /// Times that it offered its place as primary to a chosen backup.
+    /// Times that it offered its place as primary to a chosen secondary.
     pub handovers: u64,
     /// Requests to replace a member that it agreed to.
     pub replacements_accepted: u64,
@@ -140,14 +141,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let state = match recovering {
             // Its group is not yet whole, whoever leads it.
             _ if self.is_primary() && !self.is_unnamed_founder() => State::Primary,
-            None => State::Backup,
+            None => State::Secondary,
             Some(_) => State::Recovering,
         };
         let last_index = self.log().end().index;
         let lag_entries = match &self.leading {
             Some(leading) => {
                 last_index.0
-                    - leading.backups.iter().map(|backup| self.likely_held_by(backup)).fold(last_index, Ord::min).0
+                    - leading
+                        .secondaries
+                        .iter()
+                        .map(|secondary| self.likely_held_by(secondary))
+                        .fold(last_index, Ord::min)
+                        .0
             }
             None => {
                 let target = self.following.heartbeat.map(|heartbeat| heartbeat.target).unwrap_or_default();
@@ -156,7 +162,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         let stall = self.is_store_stalled().then_some("its store to finish a write");
         let disk = self.is_disk_full().then_some("space on its disk").or(stall).map(str::to_owned);
-        let is_adrift = state == State::Backup && self.now - self.following.kept_up_at > FALLEN_BEHIND_AFTER;
+        let is_adrift = state == State::Secondary && self.now - self.following.kept_up_at > FALLEN_BEHIND_AFTER;
         let recovering = recovering.or_else(|| is_adrift.then(|| "a primary that it can keep up with".to_owned()));
         ReplicaStatus {
             state,
@@ -180,7 +186,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             log_bytes: self.log().bytes(),
             disk_full: self.is_disk_full(),
             refuses_writes: state == State::Primary && self.is_out_of_space(),
-            fallen_behind: is_adrift || state == State::Backup && self.is_store_stalled(),
+            fallen_behind: is_adrift || state == State::Secondary && self.is_store_stalled(),
             counters: Counters { log_reads: self.log().file_reads(), ..self.counters },
             resync: self.resync.copying(),
             events: self.events.iter().copied().collect(),

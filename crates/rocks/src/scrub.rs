@@ -1,6 +1,6 @@
 //! Reading every table and blob file back, against the checksum that it was written with.
 //!
-//! A backup never reads its store, so damage could sit there unseen until it was the last copy. The reads go past the kernel's
+//! A secondary never reads its store, so damage could sit there unseen until it was the last copy. The reads go past the kernel's
 //! cache, which may hold a sound copy of a rotten block for months, and which requests need more.
 
 use std::fs::File;

@@ -29,7 +29,7 @@ pub struct Stats {
     pub reads_not_narrowed: u64,
     /// Pages that a group had read too early for the others, and read again.
     pub pages_read_again: u64,
-    /// Pages that a backup served, and those that the primary had to in its place.
+    /// Pages that a secondary served, and those that the primary had to in its place.
     pub backup_pages: u64,
     pub backup_fallbacks: u64,
     pub change_events_sent: u64,

@@ -140,7 +140,7 @@ impl Worker {
             NodeMessage::Configuration { id, configuration } => {
                 self.driver().handle_configuration(from, id, configuration)
             }
-            NodeMessage::BackupPage { id, page } => self.driver().links().handle_backup_page(from, id, page),
+            NodeMessage::BackupPage { id, page } => self.driver().links().handle_secondary_page(from, id, page),
             NodeMessage::Report { id, report } => self.driver().handle_report(from, id, report),
         }
     }

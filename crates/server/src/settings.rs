@@ -158,7 +158,7 @@ log_writes           direct, on io_uring where the system allows it; or buffered
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the top pace of copying a store to another member; it slows, down to 64, while that delays commits [1024]
 move_mib_per_s       the top pace of moving ranges into or out of a group that has traffic; likewise, down to 32 [256]
-election_timeout_ms  silence after which a backup stands for election [1000]
+election_timeout_ms  silence after which a secondary stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
 turn_gap_percent     how long a busy primary may let requests gather before it serves them, in hundredths of a commit's time; at most 0.6 ms [10]

@@ -49,7 +49,7 @@ pub(crate) enum Fault {
     RestartRelay,
     /// All that one node sends or is sent may be late, or lost.
     BadLinks,
-    /// A node, or its whole zone, pauses again and again for about as long as backups wait.
+    /// A node, or its whole zone, pauses again and again for about as long as secondaries wait.
     Stutter,
     /// A group of five is told to go back to three. It grows again once those that it removes have stopped.
     Shrink,

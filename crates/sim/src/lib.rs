@@ -17,7 +17,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 70000000..70100000      # rolling upgrades
 //! cargo run -p waybill-sim --release -- --seeds 10000000000..10000100000  # each request ends; see `patience`
 //! cargo run -p waybill-sim --release -- --seeds 1000000000000..1000000100000  # change streams; see `watchers`
-//! cargo run -p waybill-sim --release -- --seeds 10000000000000..10000000100000  # reads on backups
+//! cargo run -p waybill-sim --release -- --seeds 10000000000000..10000000100000  # reads on secondaries
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```

@@ -37,7 +37,7 @@ impl Shape {
         let replica = &mut shape.node.replica;
         vary(dice, &mut replica.log_retention_bytes, &[2 << 10, 16 << 10]);
         vary(dice, &mut replica.entry_cache_bytes, &[0, 2 << 10]);
-        vary(dice, &mut replica.second_backup_delay, &[millis(0), millis(100)]);
+        vary(dice, &mut replica.trailing_delay, &[millis(0), millis(100)]);
         vary(dice, &mut replica.resync_bytes_per_second, &[256 << 10]);
         vary(dice, &mut replica.resync_chunk_bytes, &[512, 4 << 10]);
 

@@ -14,7 +14,7 @@ use crate::world::{Shape, World};
 pub const DATED_SEEDS: u64 = 100_000_000_000;
 /// Add this to any other seed, and clients also follow its change stream; see `watchers`.
 pub const WATCHED_SEEDS: u64 = 1_000_000_000_000;
-/// Add this to any other seed, and its reads prefer backups. Pages are short, so that most scans reach one.
+/// Add this to any other seed, and its reads prefer secondaries. Pages are short, so that most scans reach one.
 pub const SECONDARY_SEEDS: u64 = 10_000_000_000_000;
 
 #[derive(Clone, Copy)]
@@ -22,33 +22,33 @@ pub(crate) struct Twin {
     patience: Patience,
     stores_dates: bool,
     is_watched: bool,
-    prefers_backups: bool,
+    prefers_secondaries: bool,
 }
 
 impl Twin {
     /// Also returns the seed whose twin this is.
     pub(crate) fn of(seed: u64) -> (Self, u64) {
-        let (prefers_backups, seed) = (seed >= SECONDARY_SEEDS, seed % SECONDARY_SEEDS);
+        let (prefers_secondaries, seed) = (seed >= SECONDARY_SEEDS, seed % SECONDARY_SEEDS);
         let (patience, original) = Patience::of(seed % DATED_SEEDS);
         (
             Self {
                 patience,
                 stores_dates: seed % WATCHED_SEEDS >= DATED_SEEDS,
                 is_watched: seed >= WATCHED_SEEDS,
-                prefers_backups,
+                prefers_secondaries,
             },
             original,
         )
     }
 
     pub(crate) fn world(self, mut shape: Shape, dice: Dice, print_trace: bool) -> Result<World, Violation> {
-        if self.prefers_backups {
+        if self.prefers_secondaries {
             let shard = &mut shape.node.shard;
             (shard.has_workers, shard.rows_per_turn) = (true, shard.rows_per_turn.min(10));
         }
         let mut world = World::new(self.patience.adapt(shape), dice, print_trace)?;
         (world.patience, world.stores_dates) = (self.patience, self.stores_dates);
-        world.prefers_backups = self.prefers_backups;
+        world.prefers_secondaries = self.prefers_secondaries;
         Ok(world)
     }
 

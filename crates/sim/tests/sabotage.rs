@@ -47,9 +47,9 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::ConfirmLocks => {
             return catch_by_answer("deposed_primary_in_a_transaction", |pallet| pallet == "was oslo");
         }
-        Rule::ConfirmByPresentBackup => {
+        Rule::ConfirmByPresentSecondary => {
             let catch = |script| catch_by_answer_at_some_start(rule, script, |pallet| pallet == "was oslo");
-            return catch("replaced_backup").and(catch("backup_under_a_reused_name"));
+            return catch("replaced_secondary").and(catch("secondary_under_a_reused_name"));
         }
         Rule::CheckReadsAreCurrent => return catch_by_answer("late_read", |invoice| invoice == "absent"),
         Rule::CheckMissesAreCurrent => {

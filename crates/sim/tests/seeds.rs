@@ -60,7 +60,7 @@ const YARD_PATHS: [Path; 3] = [Path::Renamed, Path::RenameUnanswered, Path::Buil
 
 const STRAY_PATHS: [Path; 3] = [Path::StrayCommitted, Path::SecondRunRefused, Path::ClaimReplicasMovedInPages];
 
-const SECONDARY_PATHS: [Path; 3] = [Path::BackupPage, Path::BackupRefused, Path::BackupUnavailable];
+const SECONDARY_PATHS: [Path; 3] = [Path::SecondaryPage, Path::SecondaryRefused, Path::SecondaryUnavailable];
 
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
@@ -163,10 +163,10 @@ fn a_copy_that_is_kept_up_from_a_change_stream_equals_the_database() {
 }
 
 #[test]
-fn reads_on_backups_keep_the_promises() {
+fn reads_on_secondaries_keep_the_promises() {
     let others = [RESHAPE_SEEDS, MEMBERSHIP_SEEDS, GREY_SEEDS, YARD_SEEDS, GLOBAL_INDEX_SEEDS, PIPELINE_SEEDS];
     let firsts = [0, COUNTER_SEEDS].into_iter().chain(others.map(|seeds| seeds.start));
-    // A backup refuses about one page in a thousand, and the pipelines' seeds read the most.
+    // A secondary refuses about one page in a thousand, and the pipelines' seeds read the most.
     let more = [(RESHAPE_SEEDS, 60), (PIPELINE_SEEDS, 32), (BACKUP_SEEDS, 10)];
     let more = more.into_iter().flat_map(|(seeds, count)| (SECONDARY_SEEDS + seeds.start..).skip(8).take(count));
     let batch = passing(firsts.flat_map(|first| (SECONDARY_SEEDS + first..).take(8)).chain(more));

@@ -101,7 +101,7 @@ fn sabotage(layout: &Layout, phases: &Receiver<Phase>, act: Duration) -> anyhow:
     say(&format!("Restarting {}.", victim.name));
     cluster::start(layout, &victim.name)?;
     wait_for(layout, "the old primary to catch up", |one| one.is_healthy() && one.process.name == victim.name)?;
-    say(&format!("{} has caught up, and is a backup.", victim.name));
+    say(&format!("{} has caught up, and is a secondary.", victim.name));
     Ok(())
 }
 

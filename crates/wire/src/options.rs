@@ -34,7 +34,7 @@ pub(crate) struct Options<'a> {
     starts_transaction: bool,
     read_concern: Option<ReadConcern<'a>>,
     write_concern: Option<WriteConcern<'a>>,
-    prefers_backups: bool,
+    prefers_secondaries: bool,
     /// With its signature, which is looked at only if the time is news.
     cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
@@ -106,7 +106,7 @@ impl<'a> Options<'a> {
             "apiDeprecationErrors" => self.api.refuses_deprecated = Some(command.convert(name, value)?),
             "$readPreference" => {
                 let mode = value.as_document().and_then(|preference| field(preference, "mode")?.as_str());
-                self.prefers_backups = matches!(mode, Some("secondary" | "secondaryPreferred" | "nearest"));
+                self.prefers_secondaries = matches!(mode, Some("secondary" | "secondaryPreferred" | "nearest"));
             }
             "comment" => {}
             _ => return Ok(false),
@@ -115,7 +115,7 @@ impl<'a> Options<'a> {
     }
 
     pub(crate) fn may_use_backups(&self, kind: Kind) -> bool {
-        self.prefers_backups && kind == Kind::Read && !self.in_transaction
+        self.prefers_secondaries && kind == Kind::Read && !self.in_transaction
     }
 
     /// Makes the session that the client named its user's own.

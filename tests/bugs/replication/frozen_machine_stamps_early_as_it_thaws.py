@@ -4,7 +4,7 @@ as it thaws, and is stamped with the time at which it froze. A TTL index then de
 This breaks docs/develop/indexes.md: "No one machine's clock expires anything early".
 
 Cause: a slow clock is corrected by its witnesses' last readings, which are carried forward by the machine's own stopwatch
-(crates/protocol/src/witnesses.rs). Until it has heard them again, nothing on the machine shows that any time has passed. Needs libfaketime."""
+(crates/protocol/src/clock_peers.rs). Until it has heard them again, nothing on the machine shows that any time has passed. Needs libfaketime."""
 import datetime
 import os
 import signal

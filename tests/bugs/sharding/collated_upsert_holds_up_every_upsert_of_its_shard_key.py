@@ -5,7 +5,7 @@ upsert of order 3 waits until the first ends, which may be at its limit of 60 s.
 
 Promises broken: P84 and P78 (as in MongoDB, writes conflict only over a document or a unique key). Release 0.3.0 ran all three at once.
 
-Cause: `turns`, in crates/router/src/write/turns.rs, names a lock by the shard key alone, whatever else the filter gives, and it is held until the commit."""
+Cause: `turns`, in crates/router/src/write/upsert_races.rs, names a lock by the shard key alone, whatever else the filter gives, and it is held until the commit."""
 import os
 
 import pymongo

@@ -1,7 +1,7 @@
 """A document that is inserted and deleted over and over under one `_id` freezes its whole group, `history_s` later. No fault is needed.
 
 That is a lock or a lease, and also what `waybill migrate` does to any busy document in its target. Once the deletions pass the horizon, the
-`store-writer` thread of all three members fills a core, the primary hands over ("a backup would serve better") to members that are as stuck, and
+`store-writer` thread of all three members fills a core, the primary hands over ("a secondary would serve better") to members that are as stuck, and
 unrelated reads and writes wait. `history_s` is lowered here only to save five minutes; HISTORY_S=300 runs it with the default.
 
 Promises broken: the fifth in spirit (no group is out for over 10 s), with no failure at all.

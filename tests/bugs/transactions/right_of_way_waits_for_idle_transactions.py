@@ -3,7 +3,7 @@
 Twelve open transactions each hold one of a queue's first jobs, and one commits every 4 s, sending its job to the back. A sorted
 `findAndModify` waits for each in turn, and loses each. An update of a job that none of them wants should not wait at all.
 
-Cause: after three losses the write asks that the collection's later writers wait for it (crates/router/src/write/losses.rs), for twice
+Cause: after three losses the write asks that the collection's later writers wait for it (crates/router/src/write/starvation.rs), for twice
 as long as a try has taken. That counts the time for which it waited for a lock, so they wait for those transactions too.
 """
 import time

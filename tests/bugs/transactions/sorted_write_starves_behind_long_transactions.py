@@ -3,7 +3,7 @@
 Each transaction holds the first job of a queue for half a second and sends it to the back, and the next has its own job by then.
 So the write can lock a job only if one transaction is aborted. That must be the one whose job it takes, and it must be told to run again.
 
-Cause: the write is given the right of way only while it is not queued for a lock (crates/router/src/write/losses.rs), or the whole
+Cause: the write is given the right of way only while it is not queued for a lock (crates/router/src/write/starvation.rs), or the whole
 collection would wait for the lock's holder. So the next transaction can always get ahead of it.
 """
 import time

@@ -6,7 +6,7 @@ upserts `{_id: "ADA"}` in the same way. Both commit, and a caseless read by that
 Promise broken: P20. docs/reference/guarantees.md says that an upsert in a transaction "needs an `_id` or a unique key to meet its rivals", and these give an `_id`.
 It is a kind of write skew, so narrowing that sentence would also do: then delete this script. 0.3.0 has it too.
 
-Cause: a transaction's upsert that goes straight to one group takes no turn. And in `reserve` (crates/router/src/write/turns.rs) a turn is only locked, never written,
+Cause: a transaction's upsert that goes straight to one group takes no turn. And in `reserve` (crates/router/src/write/upsert_races.rs) a turn is only locked, never written,
 so a transaction that waits for it, or comes after it, meets no conflict and still searches its old snapshot.
 
 CONTROL=1 makes that collation the collection's default."""

@@ -24,12 +24,12 @@ pub(crate) enum Page {
 /// Every page's witnesses. It is empty unless the schema is the wide one.
 #[derive(Default)]
 pub(crate) struct Pages {
-    customers: Vec<Mutex<Witnesses>>,
-    depots: Vec<Mutex<Witnesses>>,
+    customers: Vec<Mutex<ClockPeers>>,
+    depots: Vec<Mutex<ClockPeers>>,
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Witnesses {
+pub(crate) struct ClockPeers {
     newest_first: Vec<Witness>,
     /// A session must see them all once it has advanced to this.
     pub(crate) time: ClusterTime,
@@ -71,7 +71,7 @@ impl Page {
         self,
         schema: &Schema,
         ledger: &Ledger,
-        witnesses: &Witnesses,
+        witnesses: &ClockPeers,
         rows: &[Observed],
     ) -> Result<(), Violation> {
         require!(rows.len() <= PAGE_ROWS, UnexpectedDocument, "the page of {self:?} has {} rows", rows.len());
@@ -102,7 +102,7 @@ impl Pages {
         pages
     }
 
-    pub(crate) fn witnesses(&self, page: Page) -> Witnesses {
+    pub(crate) fn witnesses(&self, page: Page) -> ClockPeers {
         self.of(page).map(|witnesses| witnesses.lock().clone()).unwrap_or_default()
     }
 
@@ -128,7 +128,7 @@ impl Pages {
         witnesses.time = witnesses.time.max(time);
     }
 
-    fn of(&self, page: Page) -> Option<&Mutex<Witnesses>> {
+    fn of(&self, page: Page) -> Option<&Mutex<ClockPeers>> {
         match page {
             Page::Customer(customer) => self.customers.get(customer as usize),
             Page::Depot(depot) => self.depots.get(depot as usize),

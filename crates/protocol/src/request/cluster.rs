@@ -72,7 +72,7 @@ pub struct Acknowledged {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadWallClock;
 
-/// Answered by a primary that has since checked its clock against a backup's.
+/// Answered by a primary that has since checked its clock against a secondary's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Date;
 

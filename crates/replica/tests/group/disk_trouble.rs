@@ -88,7 +88,7 @@ fn full_disks_refuse_writes_until_space_returns() {
 }
 
 #[test]
-fn a_primary_low_on_space_hands_over_if_both_backups_have_room() {
+fn a_primary_low_on_space_hands_over_if_both_secondaries_have_room() {
     let mut group = Group::new(6, |_| {});
     let [primary, ..] = group.roles();
     group.replica(primary).handle_free_space(0);
@@ -125,11 +125,11 @@ fn a_primary_whose_disk_alone_stays_slow_hands_over() {
 }
 
 #[test]
-fn a_primary_whose_store_alone_is_stuck_hands_over_even_to_its_only_backup() {
-    for (all_are_stuck, has_one_backup) in [(false, false), (false, true), (true, false)] {
+fn a_primary_whose_store_alone_is_stuck_hands_over_even_to_its_only_secondary() {
+    for (all_are_stuck, has_one_secondary) in [(false, false), (false, true), (true, false)] {
         let mut group = Group::new(10, |_| {});
         let [primary, away, _] = group.roles();
-        if has_one_backup {
+        if has_one_secondary {
             group.crash(away);
         }
         let stuck = ALL.into_iter().filter(|&it| all_are_stuck || it == primary);
@@ -147,22 +147,22 @@ fn a_primary_whose_store_alone_is_stuck_hands_over_even_to_its_only_backup() {
 }
 
 #[test]
-fn a_primary_whose_store_is_stuck_stays_while_its_backups_stores_are_as_far_behind() {
+fn a_primary_whose_store_is_stuck_stays_while_its_secondaries_stores_are_as_far_behind() {
     let mut group = Group::new(10, |_| {});
-    let [primary, backups @ ..] = group.roles();
+    let [primary, secondaries @ ..] = group.roles();
     group.members.iter().for_each(|member| member.disk.0.borrow_mut().is_store_stuck = true);
     group.write_every_ms = Some(5);
     group.run(4000);
-    // Each backup ends a short write, and takes up the entries that have gathered meanwhile.
-    for backup in backups {
-        group.members[backup].disk.0.borrow_mut().is_store_let_through = true;
+    // Each secondary ends a short write, and takes up the entries that have gathered meanwhile.
+    for secondary in secondaries {
+        group.members[secondary].disk.0.borrow_mut().is_store_let_through = true;
     }
     group.run(3000);
     assert_eq!((group.primary(), group.status(primary).counters.handovers), (Some(primary), 0));
 
-    group.members[backups[0]].disk.0.borrow_mut().is_store_stuck = false;
+    group.members[secondaries[0]].disk.0.borrow_mut().is_store_stuck = false;
     group.run(1000);
-    assert_eq!(group.primary(), Some(backups[0]));
+    assert_eq!(group.primary(), Some(secondaries[0]));
 }
 
 #[test]

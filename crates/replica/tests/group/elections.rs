@@ -31,8 +31,8 @@ fn a_primary_whose_connections_close_is_replaced_at_once() {
         group.crash(primary);
         group.run(2);
         let now = group.now();
-        for backup in ALL.into_iter().filter(|member| *member != primary) {
-            group.replica(backup).handle_peer_lost(now, waybill_protocol::MemberId(primary as u64 + 1));
+        for secondary in ALL.into_iter().filter(|member| *member != primary) {
+            group.replica(secondary).handle_peer_lost(now, waybill_protocol::MemberId(primary as u64 + 1));
         }
     });
     assert!(gaps[99] <= 100, "{gaps:?}");
@@ -49,17 +49,17 @@ fn a_retiring_primary_hands_over() {
 }
 
 #[test]
-fn one_backups_suspicion_unseats_nobody() {
+fn one_secondarys_suspicion_unseats_nobody() {
     let mut group = Group::new(1, |_| {});
-    let [primary, backup, _] = group.roles();
+    let [primary, secondary, _] = group.roles();
     let term = group.status(primary).term;
-    group.cut[primary][backup] = true;
+    group.cut[primary][secondary] = true;
     group.write_every_ms = Some(5);
     group.run(10_000);
     group.heal();
     group.write(10);
-    assert!(group.status(backup).counters.campaigns > 5);
-    assert_eq!((group.primary(), group.status(backup).term), (Some(primary), term));
+    assert!(group.status(secondary).counters.campaigns > 5);
+    assert_eq!((group.primary(), group.status(secondary).term), (Some(primary), term));
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_deposed_primary_rolls_back_and_counts_what_it_dropped() {
 }
 
 #[test]
-fn the_second_backup_syncs_in_batches_until_it_is_needed() {
+fn the_trailing_secondary_syncs_in_batches_until_it_is_needed() {
     let mut group = Group::new(4, |_| {});
     group.write_every_ms = Some(3);
     group.run(3000);

@@ -14,7 +14,7 @@ pub(crate) fn with_five_places(mut group: Group) -> Group {
     group
 }
 
-/// With the primary, and then the backups.
+/// With the primary, and then the secondaries.
 pub(crate) fn five(seed: u64) -> (Group, [usize; 5]) {
     let mut group = with_five_places(Group::new(seed, |_| {}));
     group.write(10);
@@ -88,14 +88,14 @@ fn a_newcomer_without_a_vote_neither_helps_nor_hinders() {
     let mut group = with_five_places(Group::new(1, |_| {}));
     group.start(3);
     group.run_until("it is level", |group| group.status(3).waiting_for.is_some_and(|it| it.contains("its vote")));
-    let [primary, backup, other] = group.roles();
-    cut(&mut group, &[primary, 3], &[backup, other]);
+    let [primary, secondary, other] = group.roles();
+    cut(&mut group, &[primary, 3], &[secondary, other]);
     let uncommitted = group.propose(primary);
     group.run(3000);
     group.heal();
     group.crash(3);
-    reboot_on(&mut group, backup, Image::default());
-    group.run_until("it has rejoined", |group| is_well(group, backup));
+    reboot_on(&mut group, secondary, Image::default());
+    group.run_until("it has rejoined", |group| is_well(group, secondary));
     group.crash(other);
     group.write(10);
     assert!(!group.history.contains(&uncommitted));
@@ -179,7 +179,7 @@ fn an_acknowledgement_outlives_its_disk(seed: u64) {
     recover(&mut group);
 }
 
-/// The same among three, where two backups make a majority while the primary's own sync is late. It then crashes.
+/// The same among three, where two secondaries make a majority while the primary's own sync is late. It then crashes.
 fn an_acknowledgement_outlives_its_disk_among_three(seed: u64) {
     let mut group = Group::new(seed, |_| {});
     let [primary, frail, second] = group.roles();
@@ -249,11 +249,11 @@ fn go_on_without(group: &mut Group, absent: &[usize]) {
 /// Two voters miss the news of the fifth's vote. A write is then on the fifth, and on two disks that go back.
 fn two_old_disks_forget_the_fifth_vote(seed: u64) {
     let mut group = with_five_places(Group::new(seed, |_| {}));
-    let [primary, backup, stale] = group.roles();
-    let copies = [primary, backup].map(|member| (member, copy_of(&group, member)));
+    let [primary, secondary, stale] = group.roles();
+    let copies = [primary, secondary].map(|member| (member, copy_of(&group, member)));
     repair(&mut group);
     group.run_until("it has grown", |group| voters_of(group, primary) == 5);
-    cut(&mut group, &[primary, backup, 4], &[stale, 3]);
+    cut(&mut group, &[primary, secondary, 4], &[stale, 3]);
     group.write(10);
     copies.into_iter().for_each(|(member, copy)| reboot_on(&mut group, member, copy));
     (0..5).for_each(|member| group.isolate(member));
@@ -264,15 +264,15 @@ fn two_old_disks_forget_the_fifth_vote(seed: u64) {
 /// A founder's disk stalls as the group grows, so it comes back believing in three voters. The other two are on old disks.
 fn every_founder_forgets_the_growth(seed: u64) {
     let mut group = with_five_places(Group::new(seed, |_| {}));
-    let [primary, backup, third] = group.roles();
-    let (slow, other) = if seed.is_multiple_of(3) { (primary, backup) } else { (backup, primary) };
+    let [primary, secondary, third] = group.roles();
+    let (slow, other) = if seed.is_multiple_of(3) { (primary, secondary) } else { (secondary, primary) };
     let copies = [other, third].map(|member| (member, copy_of(&group, member)));
     repair(&mut group);
     group.run_until("it is level", |group| group.status(4).waiting_for.is_some_and(|it| it.contains("its vote")));
     group.members[slow].sync_ms = 2900;
     group.run_until("the fourth votes", |group| voters_of(group, primary) == 4);
     if seed % 3 == 1 {
-        // A new primary has no pace yet for its backups to keep.
+        // A new primary has no pace yet for its secondaries to keep.
         group.replica(primary).give_way(Some(MemberId(third as u64 + 1)));
     }
     group.run(1200);
@@ -321,7 +321,7 @@ fn the_gate_of_three_asks_again_too_since_the_group_may_have_grown() {
 
 /// Or a fast clock that has left would second this member's own for ever, and live documents could expire.
 #[test]
-fn a_removed_member_is_no_witness_of_the_time() {
+fn a_removed_member_is_no_clock_peer() {
     let (mut group, [primary, ..]) = five(1);
     let fast = Now { instant: group.now(), wall: Timestamp::new(1_000_000, 0) };
     group.replica(4).set_clocks(fast);
@@ -346,9 +346,9 @@ fn a_founder_may_die_at_any_moment_of_a_shrink() {
 
 #[test]
 fn there_is_only_as_much_room_as_a_majority_has() {
-    let (mut group, [primary, backups @ ..]) = five(1);
+    let (mut group, [primary, secondaries @ ..]) = five(1);
     group.replica(primary).handle_free_space(100 << 30);
-    backups.into_iter().zip([1, 2, 3, 100]).for_each(|(it, gib)| group.replica(it).handle_free_space(gib << 30));
+    secondaries.into_iter().zip([1, 2, 3, 100]).for_each(|(it, gib)| group.replica(it).handle_free_space(gib << 30));
     group.run(500);
     assert_eq!(group.replica(primary).room_bytes().div_ceil(1 << 30), 3);
 }
@@ -535,8 +535,8 @@ fn run_at_the_changes(seed: u64) {
 #[test]
 fn a_slow_primary_hands_over_while_one_member_is_down_but_not_while_two_are() {
     for down in [1, 2] {
-        let (mut group, [primary, backups @ ..]) = five(1);
-        backups[..down].iter().for_each(|&member| group.crash(member));
+        let (mut group, [primary, secondaries @ ..]) = five(1);
+        secondaries[..down].iter().for_each(|&member| group.crash(member));
         (group.members[primary].delay_ms, group.write_every_ms) = (75, Some(10));
         group.run(6000);
         assert_eq!(group.primary() != Some(primary), down == 1);

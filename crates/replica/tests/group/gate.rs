@@ -39,7 +39,7 @@ fn a_group_comes_back_from_losing_power_once_all_are_up() {
     group.write(10);
 }
 
-/// One backup lags, the others commit, and one of those goes back to an old disk while the primary is down.
+/// One secondary lags, the others commit, and one of those goes back to an old disk while the primary is down.
 /// Returns the group with the old disk started, and its roles: the primary, the one turned back, and the laggard.
 fn old_disk_beside_a_laggard(keep_mark: bool) -> (Group, [usize; 3]) {
     let mut group = Group::new(3, |_| {});
@@ -132,17 +132,17 @@ fn a_rebooted_member_does_not_wait_for_a_tail_that_was_lost_with_another_disk() 
 }
 
 #[test]
-fn an_emptied_backup_catches_up_under_the_same_primary() {
+fn an_emptied_secondary_catches_up_under_the_same_primary() {
     let mut group = Group::new(4, |_| {});
     group.write(50);
-    let [primary, backup, _] = group.roles();
+    let [primary, secondary, _] = group.roles();
     let term = group.status(primary).term;
-    group.crash(backup);
-    group.members[backup].disk.0.take();
-    group.start(backup);
-    waits_for(&group, backup, "its disk is empty");
+    group.crash(secondary);
+    group.members[secondary].disk.0.take();
+    group.start(secondary);
+    waits_for(&group, secondary, "its disk is empty");
     group.settle();
-    assert_eq!((group.primary(), group.status(backup).term), (Some(primary), term));
+    assert_eq!((group.primary(), group.status(secondary).term), (Some(primary), term));
 }
 
 /// Returns the group once it has stopped, with the survivor and the emptied members.
@@ -398,9 +398,9 @@ fn a_laggard_that_has_only_heard_of_writes_stops_a_group_whose_other_disks_have_
     for is_one_empty in [false, true] {
         let mut group = Group::new(4, crate::resync::tiny);
         group.write(10);
-        let [primary, backup, laggard] = group.roles();
+        let [primary, secondary, laggard] = group.roles();
         group.run(1000);
-        let mut images = [primary, backup].map(|member| group.members[member].disk.0.borrow().clone());
+        let mut images = [primary, secondary].map(|member| group.members[member].disk.0.borrow().clone());
         if is_one_empty {
             images[1] = Image::default();
         }
@@ -413,9 +413,9 @@ fn a_laggard_that_has_only_heard_of_writes_stops_a_group_whose_other_disks_have_
         group.write_every_ms = Some(20);
         group.run(2000);
         group.write_every_ms = None;
-        [primary, backup].into_iter().for_each(|member| group.lose_power(member));
+        [primary, secondary].into_iter().for_each(|member| group.lose_power(member));
         group.run(1000);
-        for (member, image) in [primary, backup].into_iter().zip(images) {
+        for (member, image) in [primary, secondary].into_iter().zip(images) {
             group.members[member].disk.0.replace(image);
             group.start(member);
         }
@@ -436,7 +436,7 @@ fn what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk() {
     for (seed, lost) in (0..4).flat_map(|seed| [None, Some(0), Some(1)].map(|lost| (seed, lost))) {
         let mut group = Group::new(seed, crate::resync::tiny);
         group.write(10);
-        let [primary, backup, laggard] = group.roles();
+        let [primary, secondary, laggard] = group.roles();
         group.isolate(laggard);
         group.write(500);
         group.run(2000);
@@ -445,7 +445,7 @@ fn what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk() {
         group.write_every_ms = Some(2);
         group.run(1000 + seed * 33);
         group.write_every_ms = None;
-        let others = [primary, backup];
+        let others = [primary, secondary];
         others.into_iter().for_each(|member| group.lose_power(member));
         if let Some(place) = lost {
             group.members[others[place]].disk.0.replace(Image::default());

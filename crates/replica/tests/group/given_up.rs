@@ -149,20 +149,20 @@ fn a_member_with_a_damaged_store_does_not_copy_the_writes_that_were_given_up() {
     let (mut group, holder, _) = vouched_for_an_old_disk(1, 1 << 30, true);
     group.write(20);
     let primary = group.roles()[0];
-    let backup = 3 - primary - holder;
+    let secondary = 3 - primary - holder;
     (group.cut[holder][primary], group.cut[primary][holder]) = (true, true);
     group.start(holder);
     group.run(1000);
-    group.members[backup].disk.0.borrow_mut().is_said_damaged = true;
-    group.replica(backup).handle_store_error(StoreError::Damaged("a block".into()));
-    group.run_until("it has a copy", |group| group.status(backup).counters.resyncs > 0);
-    assert_eq!(group.members[backup].disk.0.borrow().store.1, group.history);
+    group.members[secondary].disk.0.borrow_mut().is_said_damaged = true;
+    group.replica(secondary).handle_store_error(StoreError::Damaged("a block".into()));
+    group.run_until("it has a copy", |group| group.status(secondary).counters.resyncs > 0);
+    assert_eq!(group.members[secondary].disk.0.borrow().store.1, group.history);
     group.heal();
     rejoin(&mut group, holder);
 }
 
 /// Two members went back to old disks and were vouched for. Returns the third, which is down, then the primary and its
-/// backup, and the disk that the backup had before.
+/// secondary, and the disk that the secondary had before.
 fn vouched_for_two_old_disks(seed: u64) -> (Group, [usize; 3], Image) {
     let mut group = Group::new(seed, |config| config.log_retention_bytes = 32 << 10);
     group.write(300);
@@ -194,23 +194,23 @@ fn vouched_for_two_old_disks(seed: u64) -> (Group, [usize; 3], Image) {
 
 #[test]
 fn two_members_do_not_copy_the_writes_that_were_given_up_from_each_other_for_ever() {
-    let (mut group, [holder, _, backup], before) = vouched_for_two_old_disks(2);
-    group.crash(backup);
-    group.members[backup].disk.0.replace(before);
-    group.members[backup].has_other_history = true;
-    [holder, backup].into_iter().for_each(|member| group.start(member));
+    let (mut group, [holder, _, secondary], before) = vouched_for_two_old_disks(2);
+    group.crash(secondary);
+    group.members[secondary].disk.0.replace(before);
+    group.members[secondary].has_other_history = true;
+    [holder, secondary].into_iter().for_each(|member| group.start(member));
     rejoin(&mut group, holder);
 }
 
 #[test]
 fn a_store_that_is_put_back_to_writes_that_were_given_up_does_not_cost_the_log() {
-    let (mut group, [holder, primary, backup], before) = vouched_for_two_old_disks(2);
-    [primary, backup].into_iter().for_each(|member| group.crash(member));
-    let mut image = group.members[backup].disk.0.borrow_mut();
+    let (mut group, [holder, primary, secondary], before) = vouched_for_two_old_disks(2);
+    [primary, secondary].into_iter().for_each(|member| group.crash(member));
+    let mut image = group.members[secondary].disk.0.borrow_mut();
     (image.store, image.flushed) = (before.store, before.flushed);
     drop(image);
-    group.members[backup].has_other_history = true;
-    [holder, backup].into_iter().for_each(|member| group.start(member));
+    group.members[secondary].has_other_history = true;
+    [holder, secondary].into_iter().for_each(|member| group.start(member));
     group.run(10_000);
     group.start(primary);
     rejoin(&mut group, holder);
@@ -227,7 +227,7 @@ fn a_member_with_writes_that_were_given_up_makes_a_majority_with_a_new_primary()
 
 /// The member with the writes that were given up returns in the middle of other faults, among them one lost disk or store.
 fn return_among_faults(seed: u64) {
-    let (mut group, [holder, _, backup], before) = vouched_for_two_old_disks(seed);
+    let (mut group, [holder, _, secondary], before) = vouched_for_two_old_disks(seed);
     let given_up = group.members[holder].disk.0.borrow().store.1.clone();
     group.noise = [0.0, 0.01, 0.1][seed as usize % 3];
     group.write_every_ms = Some(group.random.random_range(2..300));
@@ -248,8 +248,8 @@ fn return_among_faults(seed: u64) {
             1 => group.lose_power(member),
             2..5 => (group.cut[member][other], group.cut[other][member]) = (true, true),
             5 | 6 if let Some(before) = before.take() => {
-                group.crash(backup);
-                let mut image = group.members[backup].disk.0.borrow_mut();
+                group.crash(secondary);
+                let mut image = group.members[secondary].disk.0.borrow_mut();
                 match group.random.random_range(0..4) {
                     0 => *image = before,
                     1 => *image = Image::default(),
@@ -304,12 +304,12 @@ fn a_copy_that_holds_more_than_was_offered_does_not_cost_the_log() {
     group.write(20);
 
     let primary = group.roles()[0];
-    let backup = 3 - primary - holder;
-    (group.cut[holder][backup], group.cut[backup][holder]) = (false, false);
+    let secondary = 3 - primary - holder;
+    (group.cut[holder][secondary], group.cut[secondary][holder]) = (false, false);
     group.run(1000);
-    group.members[backup].has_other_history = true;
-    group.members[backup].disk.0.borrow_mut().is_said_damaged = true;
-    group.replica(backup).handle_store_error(StoreError::Damaged("a block".into()));
+    group.members[secondary].has_other_history = true;
+    group.members[secondary].disk.0.borrow_mut().is_said_damaged = true;
+    group.replica(secondary).handle_store_error(StoreError::Damaged("a block".into()));
     group.run_until("it is asked for a copy", |group| group.status(holder).counters.checkpoints_served > 0);
     group.members[holder].disk.0.borrow_mut().is_store_stuck = false;
     group.run(50);

@@ -67,7 +67,7 @@ pub(crate) struct Member {
 }
 
 impl Group {
-    /// Formed, with a primary and two backups.
+    /// Formed, with a primary and two secondaries.
     pub(crate) fn new(seed: u64, tune: impl FnOnce(&mut ReplicaConfig)) -> Self {
         let mut group = Self::unformed(seed, tune);
         ALL.into_iter().for_each(|member| group.start(member));
@@ -173,7 +173,7 @@ impl Group {
         (0..self.members.len()).filter(|member| term(*member).is_some()).max_by_key(|member| term(*member))
     }
 
-    /// The primary, then the backups.
+    /// The primary, then the secondaries.
     pub(crate) fn roles(&self) -> [usize; 3] {
         let primary = self.primary().expect("there is a primary");
         ALL.map(|offset| (primary + offset) % 3)
@@ -273,7 +273,7 @@ impl Group {
         member.checked = applied.len();
         member.read.take_if(|(term, _)| !replica.is_primary() || replica.term() != *term);
         if let Some((_, committed)) = member.read.take_if(|_| !replica.is_confirming()) {
-            // Backups apply only what the primary has already counted, so it is level unless its store is held up.
+            // Secondaries apply only what the primary has already counted, so it is level unless its store is held up.
             let behind = replica.status().majority_committed > replica.applied();
             assert!(applied.len() >= committed || behind, "lost writes: a confirmed primary lacks some");
             self.confirmed_reads += 1;

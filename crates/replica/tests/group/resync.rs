@@ -63,7 +63,7 @@ fn the_log_is_extended_for_a_member_that_is_away_for_under_an_hour_while_the_dis
 }
 
 #[test]
-fn a_primary_whose_rollback_point_is_gone_resyncs_from_a_backup() {
+fn a_primary_whose_rollback_point_is_gone_resyncs_from_a_secondary() {
     let mut group = Group::new(2, tiny);
     group.write(20);
     let [old, ..] = group.roles();

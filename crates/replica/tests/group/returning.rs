@@ -151,12 +151,12 @@ fn a_new_fifth_is_not_outranked_by_one_that_most_have_had_time_to_forget() {
     recover(&mut group);
     shrink(&mut group);
     group.run(3000);
-    let [primary, backup, _] = group.roles();
-    for member in [backup, primary] {
+    let [primary, secondary, _] = group.roles();
+    for member in [secondary, primary] {
         reboot_on(&mut group, member, Image::default());
         group.run(5000);
     }
-    let third = 3 - primary - backup;
+    let third = 3 - primary - secondary;
     group.isolate(third);
     group.write(1);
     [3, 4].into_iter().for_each(|member| group.start(member));
@@ -268,16 +268,16 @@ fn a_replacement_is_repeated_only_on_purpose() {
 #[test]
 fn a_node_that_applies_for_a_silent_primarys_place_does_not_speak_for_it() {
     let mut group = Group::new(1, |_| {});
-    let [primary, backup, _] = group.roles();
+    let [primary, secondary, _] = group.roles();
     let term = group.status(primary).term;
     group.members[primary].paused = true;
     start_replacement(&mut group, primary);
     for _ in 0..16 {
         let now = group.now();
-        group.replica(backup).handle_complaint(now, term);
+        group.replica(secondary).handle_complaint(now, term);
         group.run(50);
     }
-    assert_eq!(group.status(backup).counters.early_suspicions, 1);
+    assert_eq!(group.status(secondary).counters.early_suspicions, 1);
 }
 
 #[test]
@@ -314,8 +314,8 @@ fn a_disk_from_before_the_members_changed_catches_up_from_a_log_that_is_whole() 
 #[test]
 fn a_newcomer_that_was_removed_at_the_gate_does_not_join_again() {
     let mut group = with_five_places(Group::new(1, |_| {}));
-    let [primary, backups @ ..] = group.roles();
-    cut(&mut group, &[3], &backups);
+    let [primary, secondaries @ ..] = group.roles();
+    cut(&mut group, &[3], &secondaries);
     group.start(3);
     group.run(2000);
     group.config.added_in = group.replica(3).added_in();

@@ -9,7 +9,7 @@ use crate::chaos::{busy_group, for_each_seed, recover, repair};
 use crate::harness::{ALL, Group};
 use crate::resync::tiny;
 
-/// The primary, a member that is down and out of the log's reach, and the other backup.
+/// The primary, a member that is down and out of the log's reach, and the other secondary.
 fn group_with_a_laggard(seed: u64, resync_bytes_per_second: u64) -> (Group, [usize; 3]) {
     let mut group = Group::new(seed, |config| {
         tiny(config);
@@ -56,7 +56,7 @@ fn log_that_is_kept_for_others_goes_before_writes_are_refused() {
 }
 
 #[test]
-fn so_does_log_that_is_kept_for_a_backup_that_answers_and_can_store_nothing() {
+fn so_does_log_that_is_kept_for_a_secondary_that_answers_and_can_store_nothing() {
     let mut group = Group::new(3, tiny);
     let [primary, full, _] = group.roles();
     group.members[full].disk.0.borrow_mut().full = true;

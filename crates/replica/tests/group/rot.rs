@@ -21,7 +21,7 @@ fn spoil_last_frame(group: &Group, member: usize) {
 fn a_write_outlives_rot_in_the_last_frame_of_every_log_that_holds_it() {
     let mut group = Group::new(1, |_| {});
     group.write(10);
-    let [primary, backup, away] = group.roles();
+    let [primary, secondary, away] = group.roles();
     group.crash(away);
     group.propose(primary);
     group.run(1000);
@@ -31,9 +31,9 @@ fn a_write_outlives_rot_in_the_last_frame_of_every_log_that_holds_it() {
         group.members[member].disk.0.borrow_mut().store = flushed;
         group.lose_power(member);
     }
-    [primary, backup].into_iter().for_each(|member| spoil_last_frame(&group, member));
+    [primary, secondary].into_iter().for_each(|member| spoil_last_frame(&group, member));
     ALL.into_iter().for_each(|member| group.start(member));
-    assert!([primary, backup].into_iter().all(|member| group.status(member).counters.torn_tails == 1));
+    assert!([primary, secondary].into_iter().all(|member| group.status(member).counters.torn_tails == 1));
     group.write(10);
     group.settle();
 }

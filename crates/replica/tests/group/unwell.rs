@@ -27,14 +27,14 @@ pub(crate) fn busy_group(seed: u64) -> Group {
 
 /// Pauses the primary while routers complain as they would. Returns how long it took to replace, if it was.
 fn pause_primary(group: &mut Group, pause_ms: u64) -> Option<u64> {
-    let [old, backups @ ..] = group.roles();
+    let [old, secondaries @ ..] = group.roles();
     let (term, mut replaced_after) = (group.status(old).term, None);
     group.members[old].paused = true;
     for elapsed in 1..=pause_ms {
         group.run(1);
         if elapsed >= 250 && elapsed % 50 == 0 {
             let now = group.now();
-            backups.into_iter().for_each(|backup| group.replica(backup).handle_complaint(now, term));
+            secondaries.into_iter().for_each(|secondary| group.replica(secondary).handle_complaint(now, term));
         }
         replaced_after = replaced_after.or((group.primary() != Some(old)).then_some(elapsed));
     }
@@ -74,15 +74,15 @@ fn a_pause_that_ends_by_itself_makes_the_group_more_patient_for_a_while() {
 }
 
 #[test]
-fn complaints_unseat_no_primary_that_a_backup_hears() {
+fn complaints_unseat_no_primary_that_a_secondary_hears() {
     let mut group = busy_group(1);
-    let [primary, backups @ ..] = group.roles();
+    let [primary, secondaries @ ..] = group.roles();
     let term = group.status(primary).term;
-    group.cut[primary][backups[0]] = true;
+    group.cut[primary][secondaries[0]] = true;
     for _ in 0..200 {
         group.run(50);
         let now = group.now();
-        backups.into_iter().for_each(|backup| group.replica(backup).handle_complaint(now, term));
+        secondaries.into_iter().for_each(|secondary| group.replica(secondary).handle_complaint(now, term));
     }
     assert_eq!((group.primary(), group.status(primary).term), (Some(primary), term));
 }
@@ -192,14 +192,14 @@ fn a_starved_primary_with_long_turns_hands_over_after_a_few_but_not_after_two() 
 fn only_a_primary_that_most_routers_miss_gives_way() {
     for (direct, relayed, gives_way) in [(2, 1, false), (1, 1, false), (1, 2, true), (0, 1, true)] {
         let mut group = busy_group(5);
-        let [primary, backups @ ..] = group.roles();
+        let [primary, secondaries @ ..] = group.roles();
         group.replica(primary).set_router_links(RouterLinks { direct, relayed });
         group.run(1000);
-        assert!(!group.replica(primary).poll_request_to_give_way(), "no backup is any easier to reach");
-        group.replica(backups[1]).set_router_links(RouterLinks { direct: direct + relayed, relayed: 0 });
+        assert!(!group.replica(primary).poll_request_to_give_way(), "no secondary is any easier to reach");
+        group.replica(secondaries[1]).set_router_links(RouterLinks { direct: direct + relayed, relayed: 0 });
         group.run(6000);
         assert_eq!(group.replica(primary).poll_request_to_give_way(), gives_way);
-        assert!(direct == 0 || !is_offered_the_lead(&mut group, backups[0]));
+        assert!(direct == 0 || !is_offered_the_lead(&mut group, secondaries[0]));
     }
 }
 
@@ -225,22 +225,22 @@ fn lateness_that_moves_with_the_lead_moves_it_only_once_a_minute() {
 }
 
 #[test]
-fn a_backup_that_stops_keeping_up_says_so_until_it_does_again() {
+fn a_secondary_that_stops_keeping_up_says_so_until_it_does_again() {
     for fault in ["cut off", "unheard", "log hangs", "store hangs"] {
         let mut group = Group::new(1, |_| {});
-        let [primary, backup, other] = group.roles();
+        let [primary, secondary, other] = group.roles();
         group.write_every_ms = fault.contains("hangs").then_some(5);
         match fault {
-            "cut off" => group.isolate(backup),
-            "unheard" => group.cut[backup][primary] = true,
-            "log hangs" => group.members[backup].sync_ms = 6000,
-            _ => group.members[backup].disk.0.borrow_mut().is_store_stuck = true,
+            "cut off" => group.isolate(secondary),
+            "unheard" => group.cut[secondary][primary] = true,
+            "log hangs" => group.members[secondary].sync_ms = 6000,
+            _ => group.members[secondary].disk.0.borrow_mut().is_store_stuck = true,
         }
         group.run(5000);
-        let fallen_behind = |group: &Group| [primary, backup, other].map(|it| group.status(it).fallen_behind);
+        let fallen_behind = |group: &Group| [primary, secondary, other].map(|it| group.status(it).fallen_behind);
         assert_eq!(fallen_behind(&group), [false, true, false], "{fault}");
-        assert!(group.status(backup).waiting_for.is_some());
-        group.members[backup].disk.0.borrow_mut().is_store_stuck = false;
+        assert!(group.status(secondary).waiting_for.is_some());
+        group.members[secondary].disk.0.borrow_mut().is_store_stuck = false;
         crate::chaos::repair(&mut group);
         group.run(3000);
         assert_eq!(fallen_behind(&group), [false; 3], "{fault}");
@@ -249,22 +249,22 @@ fn a_backup_that_stops_keeping_up_says_so_until_it_does_again() {
         group.crash(primary);
         for _ in 0..500 {
             group.run(10);
-            assert!(!group.status(backup).fallen_behind && !group.status(other).fallen_behind);
+            assert!(!group.status(secondary).fallen_behind && !group.status(other).fallen_behind);
         }
     }
 }
 
 #[test]
-fn a_long_election_timeout_does_not_keep_a_lone_backup_ready() {
+fn a_long_election_timeout_does_not_keep_a_lone_secondary_ready() {
     let mut group = Group::new(1, |config| config.election_timeout = std::time::Duration::from_secs(3));
-    let [primary, backup, other] = group.roles();
+    let [primary, secondary, other] = group.roles();
     group.crash(primary);
     group.crash(other);
     group.run(3200);
-    assert!(group.status(backup).fallen_behind);
+    assert!(group.status(secondary).fallen_behind);
 }
 
-/// The backups begin to time each other only once the primary has been late for a while, and so miss most of a short spell.
+/// The secondaries begin to time each other only once the primary has been late for a while, and so miss most of a short spell.
 #[test]
 fn a_spell_of_lateness_that_all_share_moves_no_primary() {
     for spell_ms in (600..3000).step_by(200) {
@@ -278,7 +278,7 @@ fn a_spell_of_lateness_that_all_share_moves_no_primary() {
     }
 }
 
-/// Now and then the backups are prompt for a while, by chance.
+/// Now and then the secondaries are prompt for a while, by chance.
 #[test]
 fn members_that_are_all_as_often_late_move_no_primary() {
     for (seed, chance) in [(0, 0.05), (1, 0.1), (2, 0.15), (3, 0.25)] {
@@ -298,15 +298,15 @@ fn members_that_are_all_as_often_late_move_no_primary() {
 }
 
 #[test]
-fn backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
+fn secondaries_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
     let mut group = busy_group(8);
-    let [primary, backups @ ..] = group.roles();
-    backups.into_iter().for_each(|backup| group.replica(backup).set_processor_use(BUSY));
+    let [primary, secondaries @ ..] = group.roles();
+    secondaries.into_iter().for_each(|secondary| group.replica(secondary).set_processor_use(BUSY));
     group.write_every_ms = None;
     for _ in 0..100 {
-        backups.into_iter().for_each(|backup| group.members[backup].paused = true);
+        secondaries.into_iter().for_each(|secondary| group.members[secondary].paused = true);
         group.run(200);
-        backups.into_iter().for_each(|backup| group.members[backup].paused = false);
+        secondaries.into_iter().for_each(|secondary| group.members[secondary].paused = false);
         group.run(5);
     }
     assert_eq!(group.status(primary).counters.handovers, 0);
@@ -314,14 +314,14 @@ fn backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
 
 /// Whoever leads is late, and hears late of its syncs. The figures are from a core that was shared with busy loops.
 #[test]
-fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
-    for (backups_wait_us, stays) in [([6000, 8000], true), ([6000, 50], false), ([50, 50], false)] {
+fn a_starved_primary_stays_only_if_its_secondaries_machines_are_as_crowded() {
+    for (secondaries_wait_us, stays) in [([6000, 8000], true), ([6000, 50], false), ([50, 50], false)] {
         let mut group = busy_group(9);
-        let [old, backups @ ..] = group.roles();
+        let [old, secondaries @ ..] = group.roles();
         let starved = ProcessorUse { running: 0.01, queued: 0.95, wait: Duration::from_millis(40) };
         group.replica(old).set_processor_use(starved);
-        for (backup, wait) in backups.into_iter().zip(backups_wait_us.map(Duration::from_micros)) {
-            group.replica(backup).set_processor_use(ProcessorUse {
+        for (secondary, wait) in secondaries.into_iter().zip(secondaries_wait_us.map(Duration::from_micros)) {
+            group.replica(secondary).set_processor_use(ProcessorUse {
                 running: 0.002,
                 queued: 35.0 * wait.as_secs_f64(),
                 wait,
@@ -333,32 +333,32 @@ fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
             group.members[old].paused = false;
             group.run(5);
         }
-        assert_eq!(group.primary() == Some(old), stays, "{backups_wait_us:?}");
+        assert_eq!(group.primary() == Some(old), stays, "{secondaries_wait_us:?}");
     }
 }
 
 /// The figures are from two cores that were shared with busy loops, while the primary ran costly writes.
 #[test]
-fn a_primary_that_is_full_of_work_stays_only_if_its_backups_machines_are_as_crowded() {
-    for (backups_wait_us, stays) in [(700, true), (50, false)] {
+fn a_primary_that_is_full_of_work_stays_only_if_its_secondaries_machines_are_as_crowded() {
+    for (secondaries_wait_us, stays) in [(700, true), (50, false)] {
         let mut group = busy_group(9);
-        let [old, backups @ ..] = group.roles();
+        let [old, secondaries @ ..] = group.roles();
         let full = ProcessorUse { running: 0.3, queued: 0.67, wait: Duration::from_millis(3) };
         group.replica(old).set_processor_use(full);
-        let idle = ProcessorUse { running: 0.01, queued: 0.03, wait: Duration::from_micros(backups_wait_us) };
-        backups.into_iter().for_each(|backup| group.replica(backup).set_processor_use(idle));
+        let idle = ProcessorUse { running: 0.01, queued: 0.03, wait: Duration::from_micros(secondaries_wait_us) };
+        secondaries.into_iter().for_each(|secondary| group.replica(secondary).set_processor_use(idle));
         for _ in 0..100 {
             group.members[old].paused = true;
             group.run(300);
             group.members[old].paused = false;
             group.run(5);
         }
-        assert_eq!(group.primary() == Some(old), stays, "{backups_wait_us}");
+        assert_eq!(group.primary() == Some(old), stays, "{secondaries_wait_us}");
     }
 }
 
 #[test]
-fn backups_are_uncrowded_only_if_all_that_answer_are() {
+fn secondaries_are_uncrowded_only_if_all_that_answer_are() {
     let mut group = busy_group(9);
     let [primary, first, second] = group.roles();
     let waiting = |us| ProcessorUse { wait: Duration::from_micros(us), ..ProcessorUse::default() };
@@ -367,8 +367,8 @@ fn backups_are_uncrowded_only_if_all_that_answer_are() {
         group.replica(second).set_processor_use(waiting(wait_us));
         group.members[second].paused = is_paused;
         group.run(1000);
-        assert_eq!(group.replica(primary).has_uncrowded_backups(), are_uncrowded, "{wait_us}, {is_paused}");
-        assert!(!group.replica(first).has_uncrowded_backups(), "it does not lead");
+        assert_eq!(group.replica(primary).has_uncrowded_secondaries(), are_uncrowded, "{wait_us}, {is_paused}");
+        assert!(!group.replica(first).has_uncrowded_secondaries(), "it does not lead");
     }
 }
 
@@ -394,11 +394,11 @@ fn having_been_busy_or_crowded_does_not_excuse_a_primary_that_is_then_stopped() 
 fn crowding_excuses_no_more_lateness_than_it_explains() {
     for (sync_ms, delay_ms, stays) in [(0, 0, true), (300, 0, false), (0, 100, false)] {
         let mut group = busy_group(9);
-        let [old, backups @ ..] = group.roles();
+        let [old, secondaries @ ..] = group.roles();
         let crowded = ProcessorUse { running: 0.1, queued: 0.3, wait: Duration::from_millis(2) };
         group.replica(old).set_processor_use(crowded);
-        for backup in backups {
-            group.replica(backup).set_processor_use(ProcessorUse {
+        for secondary in secondaries {
+            group.replica(secondary).set_processor_use(ProcessorUse {
                 running: 0.02,
                 queued: 0.03,
                 wait: crowded.wait / 4,
@@ -416,7 +416,7 @@ fn crowding_excuses_no_more_lateness_than_it_explains() {
 }
 
 #[test]
-fn a_step_down_waits_for_a_backup_that_is_not_on_an_emptied_machine() {
+fn a_step_down_waits_for_a_secondary_that_is_not_on_an_emptied_machine() {
     for pause_ms in [350, 800] {
         let mut group = busy_group(1);
         let [primary, emptied, other] = group.roles();
@@ -442,15 +442,15 @@ fn a_step_down_waits_for_a_backup_that_is_not_on_an_emptied_machine() {
 #[test]
 fn an_emptied_machine_relieves_a_primary_that_must_go_but_not_one_that_is_slow() {
     let mut group = busy_group(1);
-    let [primary, backups @ ..] = group.roles();
-    backups.into_iter().for_each(|backup| group.replica(backup).set_emptied(true));
+    let [primary, secondaries @ ..] = group.roles();
+    secondaries.into_iter().for_each(|secondary| group.replica(secondary).set_emptied(true));
     group.run(500);
     group.members[primary].sync_ms = 100;
     group.run(20_000);
     assert_eq!(group.primary(), Some(primary));
     group.members[primary].sync_ms = 60_000;
     group.run(10_000);
-    assert!(backups.contains(&group.primary().unwrap()));
+    assert!(secondaries.contains(&group.primary().unwrap()));
 }
 
 /// Its timer is then never late, and each echo returns within the burst that asked for it.

@@ -26,7 +26,7 @@ impl Admin {
         let (old, mut term) = primary_of(&group).ok_or_else(|| refusal("no primary"))?;
         if !group.members.iter().any(MemberSurvey::could_take_over) {
             return Err(
-                refusal("no backup that is up, level, has room, and is on a machine that is not emptied").into()
+                refusal("no secondary that is up, level, has room, and is on a machine that is not emptied").into()
             );
         }
         let give_up_at = self.now().instant + limit.unwrap_or(STEP_DOWN_PATIENCE);

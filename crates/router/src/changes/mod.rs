@@ -5,6 +5,7 @@
 
 mod eras;
 mod event;
+mod fair_queue;
 mod feed;
 mod lookups;
 mod merge;
@@ -12,7 +13,6 @@ mod recording;
 mod settings;
 mod tail;
 mod token;
-mod turns;
 
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex};
@@ -20,6 +20,8 @@ use std::sync::{Arc, Mutex};
 use self::eras::Eras;
 pub(crate) use self::event::Event;
 pub use self::event::{FullDocument, Presentation, Watched};
+use self::fair_queue::FairQueue;
+pub(crate) use self::fair_queue::{Ticket, Turn};
 pub(crate) use self::feed::Feed;
 pub(crate) use self::lookups::Joined;
 use self::lookups::Lookups;
@@ -28,8 +30,6 @@ pub use self::settings::ChangeSettings;
 use self::tail::{Tail, Waiters};
 pub(crate) use self::token::Part;
 pub use self::token::ResumeToken;
-use self::turns::Turns;
-pub(crate) use self::turns::{Ticket, Turn};
 use crate::handle::{handle, own_state};
 use crate::replays::Replays;
 use crate::runtime::Chores;
@@ -47,7 +47,7 @@ pub(crate) struct Shared {
     tail: Mutex<Tail>,
     eras: Eras,
     lookups: Mutex<Lookups>,
-    turns: Arc<Mutex<Turns>>,
+    fair_queue: Arc<Mutex<FairQueue>>,
     events_sent: Counter,
 }
 

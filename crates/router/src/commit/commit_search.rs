@@ -20,7 +20,7 @@ impl Coordinator {
         let search = pin!(async {
             match self.find_anchor(id).await {
                 Some(anchor) => {
-                    matches!(self.canvass(id, &[anchor], false, Sought::TransactionOrWrite).await, Ok(Shown::Commit))
+                    matches!(self.inquire_of(id, &[anchor], false, Sought::TransactionOrWrite).await, Ok(Shown::Commit))
                 }
                 None => self.has_any_group_committed(id).await,
             }

@@ -38,7 +38,7 @@ pub(crate) struct EarlyProbes {
 }
 
 /// What one transaction knows of the groups.
-pub(crate) struct Hearing {
+pub(crate) struct FreshnessState {
     /// How often it has been run before, up to two.
     reruns: u8,
     /// Its kind, which is a hash of its first request, and the groups that that went to.
@@ -55,7 +55,7 @@ impl Default for EarlyProbes {
     }
 }
 
-impl Hearing {
+impl FreshnessState {
     pub(crate) fn new(reruns: u8) -> Self {
         Self { reruns, first: None, early: None, own: RefCell::default(), is_snapshot_unused: true }
     }
@@ -80,23 +80,23 @@ impl Coordinator {
     /// Comes before each of a transaction's requests, and does nothing after the first. Its own `groups` are left to it.
     pub(crate) fn probe_early(
         &self,
-        hearing: &mut Hearing,
+        freshness: &mut FreshnessState,
         collection: CollectionId,
         is_read: bool,
         groups: &[GroupId],
     ) {
-        if hearing.first.is_some() {
+        if freshness.first.is_some() {
             return;
         }
         let (known, kind) = (&self.process().early_probes, (2 * collection.0 as usize + usize::from(is_read)) % KINDS);
-        hearing.first = Some((kind, groups.into()));
+        freshness.first = Some((kind, groups.into()));
         let is_likely = known.needless[kind].fetch_update(Relaxed, Relaxed, |it| (it < NEEDLESS_MAX).then_some(it + 1));
-        if is_likely.is_err() && hearing.reruns == 0 {
+        if is_likely.is_err() && freshness.reruns == 0 {
             return;
         }
         let (mut others, now) = (self.directory().groups(), self.now().instant);
         // A second rerun asks them all, or one that reads in many busy groups might never finish.
-        if others.len() > EARLY_GROUPS_MAX && hearing.reruns < 2 {
+        if others.len() > EARLY_GROUPS_MAX && freshness.reruns < 2 {
             let busy = lock(&known.busy);
             others.retain(|group| busy.iter().any(|(it, until)| it == group && now < *until));
         }
@@ -104,7 +104,7 @@ impl Coordinator {
         if others.is_empty() {
             return;
         }
-        let (answers, worker) = (hearing.early.insert(Arc::default()).clone(), Self::of(&self.under(None)));
+        let (answers, worker) = (freshness.early.insert(Arc::default()).clone(), Self::of(&self.under(None)));
         self.spawn(async move {
             let mut calls = worker.call_each(&others, |_| request::FreshnessProbe);
             let listen = async {
@@ -120,8 +120,8 @@ impl Coordinator {
     }
 
     /// For a result that no lock shows to be current.
-    pub(crate) fn note_answer_needed(&self, hearing: &Hearing, group: GroupId) {
-        if let Some((kind, _)) = hearing.first.as_ref().filter(|(_, first)| !first.contains(&group)) {
+    pub(crate) fn note_answer_needed(&self, freshness: &FreshnessState, group: GroupId) {
+        if let Some((kind, _)) = freshness.first.as_ref().filter(|(_, first)| !first.contains(&group)) {
             self.process().early_probes.needless[*kind].store(0, Relaxed);
         }
     }

@@ -23,7 +23,7 @@ pub(crate) use self::abort::Abort;
 use self::claims::KnownClaimPlacement;
 pub(crate) use self::claims::{aborted, defeat};
 use self::freshness_probe::EarlyProbes;
-pub(crate) use self::freshness_probe::Hearing;
+pub(crate) use self::freshness_probe::FreshnessState;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
 pub use self::recovery::Recovery;

@@ -82,7 +82,7 @@ impl Coordinator {
         if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
             && self.find_voters(&token.groups).await?
         {
-            let has_committed = self.canvass(id, &token.groups, true, sought).await? == Shown::Commit;
+            let has_committed = self.inquire_of(id, &token.groups, true, sought).await? == Shown::Commit;
             // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.
             if has_committed || !token.groups.iter().all(|&group| self.group_incarnations().is_successor(group)) {
                 return Ok(has_committed);
@@ -95,14 +95,14 @@ impl Coordinator {
     async fn prove_abort(&self, id: TransactionId, sought: Sought) -> Result<bool, Cause> {
         // The groups known already come first, so that a commit is found even while the catalog elects.
         let (mut asked, mut listed) = (Vec::new(), Vec::new());
-        let mut shown = self.canvass_unasked(id, &mut asked, sought).await?;
+        let mut shown = self.inquire_of_unasked(id, &mut asked, sought).await?;
         if shown != Shown::Commit && Rule::JudgeAfterListing.holds() {
             listed = self.load_groups().await?;
-            shown = shown.max(self.canvass_unasked(id, &mut asked, sought).await?);
+            shown = shown.max(self.inquire_of_unasked(id, &mut asked, sought).await?);
         }
         if shown != Shown::Commit {
             // It alone has the writes to `config`.
-            shown = shown.max(self.canvass(id, &[GroupId::CATALOG], false, sought).await?);
+            shown = shown.max(self.inquire_of(id, &[GroupId::CATALOG], false, sought).await?);
         }
         if shown == Shown::Commit {
             return Ok(false);
@@ -110,7 +110,7 @@ impl Coordinator {
         self.recovery().check_outcome_known(id).await?;
         Fences(&self.with_reserve()).add(id, shown == Shown::OnlyWrite).await?;
         let (judged, relisted) = (asked.len(), self.load_groups().await?);
-        shown = shown.max(self.canvass_unasked(id, &mut asked, sought).await?);
+        shown = shown.max(self.inquire_of_unasked(id, &mut asked, sought).await?);
         // A loss since then hides nothing, if the group that was lost had refused the ID.
         let losses = |all: &[GroupEntry], group| all.iter().find(|it| it.id == group).map(|it| it.losses);
         let hides_nothing =
@@ -124,7 +124,7 @@ impl Coordinator {
         Ok(shown != Shown::Commit)
     }
 
-    async fn canvass_unasked(
+    async fn inquire_of_unasked(
         &self,
         id: TransactionId,
         asked: &mut Vec<(GroupId, Option<GroupIncarnation>)>,
@@ -134,13 +134,13 @@ impl Coordinator {
         let unasked: Vec<_> = known.filter(|it| !asked.contains(it)).collect();
         let groups: Vec<_> = unasked.iter().map(|&(group, _)| group).collect();
         asked.extend(unasked);
-        self.canvass(id, &groups, false, sought).await
+        self.inquire_of(id, &groups, false, sought).await
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
     /// voted refuse it from now on. If they are `all_voters`, an aborted participant list speaks for all. One refusal does not: its
     /// group may have replaced one that had voted otherwise.
-    pub(super) async fn canvass(
+    pub(super) async fn inquire_of(
         &self,
         id: TransactionId,
         groups: &[GroupId],

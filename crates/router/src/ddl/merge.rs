@@ -14,7 +14,7 @@ use super::output::BATCH_BYTES;
 use crate::error::Cause;
 use crate::operation::Operation;
 use crate::read::{Aggregation, shared};
-use crate::write::{Haul, WriteOp};
+use crate::write::{ResultBudget, WriteOp};
 
 impl Operation {
     pub(super) async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
@@ -71,7 +71,7 @@ impl Operation {
     /// Runs the writes, and fails if any does. An insert counts as a match.
     async fn all_match(&mut self, merge: &Merge, writes: Vec<WriteOp>, ordered: bool) -> Result<bool, Cause> {
         // No reply lists the `_id`s that were upserted.
-        self.haul = Haul::default();
+        self.result_budget = ResultBudget::default();
         let outcomes = self.write(&merge.namespace, writes, ordered).await?;
         outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome.result?.matched > 0 && all))
     }

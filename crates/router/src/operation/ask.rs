@@ -36,7 +36,7 @@ impl Operation {
         is_fresh: bool,
         read: Box<Request>,
     ) -> Result<Page, Fault> {
-        let mut page = match is_fresh.then(|| self.worker.ask_backup_beside_read(group)).flatten() {
+        let mut page = match is_fresh.then(|| self.worker.ask_secondary_beside_read(group)).flatten() {
             Some(question) => in_box(|| self.read_and_confirm(route, group, read, question)).await?,
             None => parts_of::<Read>(*self.answer_to(route, group, read).await?)?.1,
         };
@@ -68,13 +68,13 @@ impl Operation {
     }
 
     /// `None` if the primary must be asked. That has checked the read's time, in the same incarnation of the group.
-    pub(crate) async fn ask_backup_to_read(
+    pub(crate) async fn ask_secondary_to_read(
         &self,
         route: &Arc<Route>,
         group: GroupId,
         request: BackupRead,
     ) -> Result<Option<Page>, Cause> {
-        let Some((page, effort)) = self.worker.read_on_backup(group, request).await? else { return Ok(None) };
+        let Some((page, effort)) = self.worker.ask_secondary_for_page(group, request).await? else { return Ok(None) };
         if let Some(cost) = &self.cost {
             cost.note_request(group);
             cost.note_work(route, effort, page.matched);

@@ -20,7 +20,7 @@ use waybill_protocol::{GroupId, Query, ReadTime, Rule, Timestamp, Write, Written
 
 use super::refresh::conflict;
 use super::{Operation, Scope};
-use crate::commit::Hearing;
+use crate::commit::FreshnessState;
 use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
 use crate::runtime::{in_box, try_join_all};
@@ -39,24 +39,24 @@ pub(crate) struct Unlocked<'a> {
 impl Operation {
     /// Whether it is in a transaction that must see all that was acknowledged before it began.
     pub(crate) fn must_cover_earlier_writes(&self) -> bool {
-        self.hearing().is_some()
+        self.freshness().is_some()
     }
 
     pub(crate) fn probe_early(&mut self, route: &Route, is_read: bool, groups: &[GroupId]) {
         if let Scope::Transaction(transaction) = &mut self.scope
-            && let Some(hearing) = &mut transaction.hearing
+            && let Some(freshness) = &mut transaction.freshness
         {
-            self.worker.probe_early(hearing, route.entry().id, is_read, groups);
+            self.worker.probe_early(freshness, route.entry().id, is_read, groups);
         }
     }
 
     pub(super) fn is_snapshot_unused(&self) -> bool {
-        self.hearing().is_some_and(|(hearing, _)| hearing.is_snapshot_unused)
+        self.freshness().is_some_and(|(freshness, _)| freshness.is_snapshot_unused)
     }
 
     pub(crate) fn note_snapshot_used(&mut self) {
-        if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
-            hearing.is_snapshot_unused = false;
+        if let Some(freshness) = self.transaction_mut().and_then(|transaction| transaction.freshness.as_mut()) {
+            freshness.is_snapshot_unused = false;
         }
     }
 
@@ -74,7 +74,7 @@ impl Operation {
         write: Write,
     ) -> impl Future<Output = Result<(Write, Written), Fault>> {
         // All of a transaction's writes to a group are answered in one term.
-        let is_first = self.transaction().is_some_and(|it| it.hearing.is_some() && it.writes_at(group).is_none());
+        let is_first = self.transaction().is_some_and(|it| it.freshness.is_some() && it.writes_at(group).is_none());
         if !is_first || !Rule::ConfirmLocks.holds() {
             return Either::Left(self.ask_write(route, group, write));
         }
@@ -87,8 +87,8 @@ impl Operation {
         group: GroupId,
         write: Write,
     ) -> Result<(Write, Written), Fault> {
-        let is_unheard = self.hearing().is_some_and(|(hearing, _)| hearing.answer(group).is_none());
-        let question = is_unheard.then(|| self.worker.ask_backup(group)).flatten();
+        let is_unheard = self.freshness().is_some_and(|(freshness, _)| freshness.answer(group).is_none());
+        let question = is_unheard.then(|| self.worker.ask_secondary(group)).flatten();
         // A write can get past a stale route, where a probe only fails.
         let probe = async { Ok(if question.is_none() { self.hear(route, group).await } else { Ok(None) }) };
         let (mut heard, (write, written)) = try_join(probe, self.ask_write(route, group, write)).await?;
@@ -106,13 +106,13 @@ impl Operation {
 
     /// Whether they would be the same with every write that was acknowledged before the transaction began.
     pub(crate) async fn are_current(&self, route: &Arc<Route>, results: &[Unlocked<'_>]) -> Result<bool, Cause> {
-        let Some((hearing, snapshot)) = self.hearing() else { return Ok(true) };
+        let Some((freshness, snapshot)) = self.freshness() else { return Ok(true) };
         let is_current = async |&Unlocked { group, query, limit, is_error }: &Unlocked<'_>| {
-            self.worker.note_answer_needed(hearing, group);
+            self.worker.note_answer_needed(freshness, group);
             let later = self.hear(route, group).await?.map(|it| it.time).filter(|&time| time > snapshot);
             // Reading again costs no more than a check, and spares the later statements theirs.
             if self.moves_freely() {
-                return Ok(hearing.latest() <= snapshot);
+                return Ok(freshness.latest() <= snapshot);
             }
             let Some(later) = later else { return Ok(true) };
             match self.is_unchanged(route, query, (group, limit), snapshot, later).await {
@@ -161,29 +161,29 @@ impl Operation {
 
     pub(crate) fn moves_freely(&self) -> bool {
         self.transaction()
-            .is_some_and(|it| it.groups().is_empty() && it.hearing.as_ref().is_some_and(|it| it.is_snapshot_unused))
+            .is_some_and(|it| it.groups().is_empty() && it.freshness.as_ref().is_some_and(|it| it.is_snapshot_unused))
     }
 
     /// `None` if no answer is needed.
     async fn hear(&self, route: &Arc<Route>, group: GroupId) -> Result<Option<Acknowledged>, Cause> {
-        let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(None) };
-        if hearing.answer(group).is_none() {
+        let (Some(transaction), Some((freshness, _))) = (self.transaction(), self.freshness()) else { return Ok(None) };
+        if freshness.answer(group).is_none() {
             let call = self.worker.call(group, request::FreshnessProbe, transaction.watch(group));
             match self.worker.await_unless_overtaken(call, route, group, WayOut::Abort).await.reply() {
                 Ok(answer) => {
                     self.worker.observe_time(answer.time);
-                    hearing.note_answer(group, answer);
+                    freshness.note_answer(group, answer);
                 }
                 // Nothing can be read or written there, and only a try at that replaces the route which names it.
                 Err(_) if self.worker.is_gone(group) => {}
                 Err(cause) => return Err(or_conflict(cause)),
             }
         }
-        Ok(hearing.answer(group))
+        Ok(freshness.answer(group))
     }
 
-    fn hearing(&self) -> Option<(&Hearing, Timestamp)> {
-        self.transaction().and_then(|transaction| Some((transaction.hearing.as_ref()?, transaction.snapshot)))
+    fn freshness(&self) -> Option<(&FreshnessState, Timestamp)> {
+        self.transaction().and_then(|transaction| Some((transaction.freshness.as_ref()?, transaction.snapshot)))
     }
 }
 

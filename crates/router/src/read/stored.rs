@@ -38,7 +38,7 @@ impl Reads {
 
     /// `None` if the primary must be asked.
     pub(crate) async fn read_on_secondary(&self, group: GroupId, read: BackupRead) -> Result<Option<Page>, Cause> {
-        let (page, counters) = (self.read_on_backup(group, read).await?, self.process());
+        let (page, counters) = (self.ask_secondary_for_page(group, read).await?, self.process());
         if page.is_some() { &counters.backup_pages } else { &counters.backup_fallbacks }.increment();
         Ok(page.map(|(page, _)| page))
     }

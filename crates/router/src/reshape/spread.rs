@@ -1,6 +1,6 @@
 //! Spreading primaries evenly: over zones first, and then over machines.
 //!
-//! Each primary says where it is, and where its steady backups are. A router looks for a chain of handovers that makes
+//! Each primary says where it is, and where its steady secondaries are. A router looks for a chain of handovers that makes
 //! the spread strictly more even, so an even cluster is left alone and nothing moves back and forth. Routers do not
 //! confer: with the same view they choose the same chain, and each waits for its view to stop changing.
 //!

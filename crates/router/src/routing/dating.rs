@@ -1,7 +1,7 @@
 //! Checking the router's clock before it gives a date that may be stored.
 //!
 //! Its machine may have been frozen with both of its clocks, and nothing on it would show that. So it asks a primary,
-//! any that answers, and that asks a backup, which is on another machine.
+//! any that answers, and that asks a secondary, which is on another machine.
 
 use std::pin::pin;
 use std::time::Duration;

@@ -1,6 +1,6 @@
-//! Reaching a primary through one of its backups, when the link to the primary itself is bad.
+//! Reaching a primary through one of its secondaries, when the link to the primary itself is bad.
 //!
-//! While no primary answers, each backup that says it has one is asked to pass a ping on. Whichever way an answer
+//! While no primary answers, each secondary that says it has one is asked to pass a ping on. Whichever way an answer
 //! comes first is taken. The direct link is still pinged, and is taken again once it has answered steadily.
 
 use waybill_protocol::{Instant, MemberId, RELAY_NEWS_LIFETIME};
@@ -11,12 +11,12 @@ const STEADY_PINGS: u32 = 8;
 #[derive(Default)]
 pub(super) struct Detour {
     via: Option<MemberId>,
-    /// Backups that have named a primary since the last ping, each with that primary.
-    witnesses: Vec<(MemberId, MemberId)>,
+    /// Secondaries that have named a primary since the last ping, each with that primary.
+    relay_candidates: Vec<(MemberId, MemberId)>,
     /// Pings in a row that the primary has answered directly.
     direct_answers: u32,
     has_answered_directly: bool,
-    /// The backup that has said that large requests should wait, and until when.
+    /// The secondary that has said that large requests should wait, and until when.
     full: Option<(MemberId, Instant)>,
 }
 
@@ -26,23 +26,23 @@ impl Detour {
     }
 
     pub(super) fn take(&mut self, via: Option<MemberId>) {
-        self.witnesses.clear();
+        self.relay_candidates.clear();
         (self.via, self.direct_answers) = (via, 0);
     }
 
-    pub(super) fn note_fullness(&mut self, now: Instant, backup: MemberId, is_full: bool) {
-        if self.via == Some(backup) {
-            self.full = is_full.then_some((backup, now + RELAY_NEWS_LIFETIME));
+    pub(super) fn note_fullness(&mut self, now: Instant, secondary: MemberId, is_full: bool) {
+        if self.via == Some(secondary) {
+            self.full = is_full.then_some((secondary, now + RELAY_NEWS_LIFETIME));
         }
     }
 
     pub(super) fn is_full(&self, now: Instant) -> bool {
-        self.full.is_some_and(|(backup, until)| self.via == Some(backup) && now < until)
+        self.full.is_some_and(|(secondary, until)| self.via == Some(secondary) && now < until)
     }
 
-    pub(super) fn note_witness(&mut self, backup: MemberId, primary: MemberId) {
-        self.witnesses.retain(|(earlier, _)| *earlier != backup);
-        self.witnesses.push((backup, primary));
+    pub(super) fn note_relay_candidate(&mut self, secondary: MemberId, primary: MemberId) {
+        self.relay_candidates.retain(|(earlier, _)| *earlier != secondary);
+        self.relay_candidates.push((secondary, primary));
     }
 
     /// Returns whether that has ended the detour.
@@ -51,12 +51,12 @@ impl Detour {
         self.via.take_if(|_| self.direct_answers >= STEADY_PINGS).is_some()
     }
 
-    /// The backups to send a ping through, each with the member that it is for.
+    /// The secondaries to send a ping through, each with the member that it is for.
     pub(super) fn ping(&mut self, primary: Option<MemberId>) -> Vec<(MemberId, MemberId)> {
         if !std::mem::take(&mut self.has_answered_directly) {
             self.direct_answers = 0;
         }
-        self.via.zip(primary).into_iter().for_each(|(via, primary)| self.note_witness(via, primary));
-        std::mem::take(&mut self.witnesses)
+        self.via.zip(primary).into_iter().for_each(|(via, primary)| self.note_relay_candidate(via, primary));
+        std::mem::take(&mut self.relay_candidates)
     }
 }

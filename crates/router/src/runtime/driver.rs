@@ -37,9 +37,9 @@ impl Driver<'_> {
     }
 
     pub(crate) fn handle_date(&self, group: GroupId, date: Timestamp) {
-        let mut witnesses = self.0.local().witnesses.borrow_mut();
-        witnesses.hear(self.0.now().instant, group, date);
-        *lock(&self.0.process().peer_clocks) = witnesses.peer_clocks();
+        let mut clock_peers = self.0.local().clock_peers.borrow_mut();
+        clock_peers.hear(self.0.now().instant, group, date);
+        *lock(&self.0.process().peer_clocks) = clock_peers.peer_clocks();
     }
 
     pub(crate) fn handle_timing(&self, from: NodeId, id: RequestId, held: Duration, backlog: Duration) {

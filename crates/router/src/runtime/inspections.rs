@@ -21,7 +21,7 @@ pub struct Reach {
     /// The catalog's too.
     pub groups: usize,
     pub groups_without_primary: usize,
-    /// Those whose primary it reaches only through a backup.
+    /// Those whose primary it reaches only through a secondary.
     pub groups_relayed: usize,
     /// It reaches no primary, nor a majority of any group's members.
     pub is_cut_off: bool,

@@ -21,7 +21,7 @@ use super::send::{Round, RunResult, Runs};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
 use crate::runtime::{rarely, try_join_all};
-use crate::transaction::{Company, rests_on_its_lock};
+use crate::transaction::{RoundTraits, rests_on_its_lock};
 
 /// A later snapshot for a transaction's round to run at. The move to it is checked in the same round trip.
 pub(crate) struct Ahead {
@@ -145,7 +145,7 @@ impl Operation {
         let (transaction, needed) = (self.transaction().ok_or_else(unexpected_reply)?, round.postings(route));
         let (postings, changes) = (needed.concat(), || round.statements().map(|statement| &statement.change));
         let is_simple = round.has_one_statement() || round.only_locks();
-        let company = Company {
+        let traits = RoundTraits {
             // The pages that come with locks are all taken at one time; see `Scan::lock`.
             is_movable: is_simple || changes().all(|change| rests_on_its_lock(route, change)),
             takes_any_match: round.has_one_statement() || !changes().any(is_sorted),
@@ -156,7 +156,7 @@ impl Operation {
         let unanswered = &Cell::new(needed.len());
         let mut requests = round.into_runs().into_iter().zip(needed).map(|(run, needed)| async move {
             let (group, numbers) = (run.0, run.1.iter().map(|statement| statement.number).collect());
-            let write = self.new_write(route, run, transaction.write_scope(group, company), ordered, &needed);
+            let write = self.new_write(route, run, transaction.write_scope(group, traits), ordered, &needed);
             let mut notice = None;
             let answer = match self.ask_leading_primary(route, group, write).await {
                 // Its place would be gone by the time that the other groups had answered.

@@ -11,7 +11,7 @@
 //! An `_id` is all that a document keeps when it changes its shard key. So a twin can be followed only if all the other
 //! matches with its `_id` have stayed where they were.
 //!
-//! A document may have gone again each time that it is found. The write then gets the right of way; see `losses`.
+//! A document may have gone again each time that it is found. The write then gets the right of way; see `starvation`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
@@ -27,9 +27,9 @@ use waybill_protocol::{
 
 use super::batch::is_unsettled;
 use super::families::{Families, Name, name_of};
-use super::losses::{Losses, Seniority};
 use super::op::{Applied, WriteOp};
 use super::send::Round;
+use super::starvation::{Seniority, Starvation};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
 use crate::read::{Scan, ScanPlan, shared};
@@ -94,7 +94,7 @@ impl ManyWrite<'_> {
             }
         }
         // One for the whole write, or each round with a busy document would bear as many losses again.
-        let mut losses = Losses::new(&self.operation.worker, self.route.entry().id, self.scanned_at);
+        let mut starvation = Starvation::new(&self.operation.worker, self.route.entry().id, self.scanned_at);
         loop {
             let ids = self.next_round(Source::FoundOrScan).await?;
             if ids.is_empty() {
@@ -102,25 +102,25 @@ impl ManyWrite<'_> {
             }
             let missed = self.write_each(&ids).await?;
             if !missed.is_empty() && self.follows() {
-                Box::pin(self.pursue(missed, &mut losses)).await?;
+                Box::pin(self.pursue(missed, &mut starvation)).await?;
             }
         }
     }
 
     /// Goes on until each of the missed documents has been written, or no longer matches.
-    async fn pursue(&mut self, mut missed: Vec<Document>, losses: &mut Losses) -> Result<(), Cause> {
+    async fn pursue(&mut self, mut missed: Vec<Document>, starvation: &mut Starvation) -> Result<(), Cause> {
         // The first try goes in bulk, and mostly wins.
         loop {
             let began = self.operation.worker.now().instant;
-            missed = losses.await_try(pin!(self.try_again(missed))).await?;
+            missed = starvation.await_try(pin!(self.try_again(missed))).await?;
             if missed.is_empty() {
                 break;
             }
-            losses.note(began, self.operation.worker.paced(|| self.route.targets(trusted(&self.filter()?))).await?);
-            self.seniority = Some(losses.seniority()).filter(|it| it.wounds_from.is_some());
+            starvation.note(began, self.operation.worker.paced(|| self.route.targets(trusted(&self.filter()?))).await?);
+            self.seniority = Some(starvation.seniority()).filter(|it| it.wounds_from.is_some());
         }
         self.seniority = None;
-        losses.give_back();
+        starvation.give_back();
         Ok(())
     }
 

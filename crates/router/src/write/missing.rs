@@ -344,12 +344,12 @@ impl Operation {
             Ok::<_, Cause>(held)
         };
         let held = self.worker.unless_silent(&groups, list).await.transpose()?.unwrap_or_default();
-        let witnesses = if holders.is_empty() { &groups[..] } else { &holders[..] };
+        let deciding = if holders.is_empty() { &groups[..] } else { &holders[..] };
         let is_missed = |number: &u32| {
             let receipts = || held.values().filter_map(|receipts| receipts.get(number));
             receipts().any(|it| *it == StatementResult::Missed)
                 && !receipts().any(|it| it.outranks(&StatementResult::Missed))
-                && witnesses.iter().all(|group| held.get(group).is_some_and(|it| it.contains_key(number)))
+                && deciding.iter().all(|group| held.get(group).is_some_and(|it| it.contains_key(number)))
         };
         Ok(numbers.take_while(is_missed).map(|_| StatementResult::Missed).collect())
     }

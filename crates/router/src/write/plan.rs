@@ -7,7 +7,7 @@ use waybill_document::{Code, trusted};
 use waybill_protocol::GroupId;
 
 use super::op::WriteOp;
-use super::turns::always_takes_turns;
+use super::upsert_races::always_takes_turns;
 use crate::error::Cause;
 
 pub(super) enum Plan {

@@ -250,7 +250,7 @@ impl Cluster {
         self.elect(id);
     }
 
-    /// No router hears of the new term before its next ping, as when a backup relays for it and the news is lost.
+    /// No router hears of the new term before its next ping, as when a secondary relays for it and the news is lost.
     pub(crate) fn vouch_unannounced(&mut self, id: GroupId, old: MemoryStore) {
         let workers = std::mem::take(&mut self.workers);
         self.vouch_for(id, old);

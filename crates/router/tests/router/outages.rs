@@ -539,7 +539,7 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
 
 /// A group that is joining has not been told yet which IDs were reported aborted.
 #[test]
-fn a_transaction_that_was_reported_aborted_finds_no_witness_in_a_joining_group() {
+fn a_transaction_that_was_reported_aborted_finds_no_stand_in_voter_in_a_joining_group() {
     let mut cluster = Cluster::with_stock();
     for id in sessions() {
         cluster.run(0, async move |client| client.in_transaction(id).find(find(rawdoc! {})).await).unwrap();

@@ -170,7 +170,7 @@ fn a_snapshot_that_found_no_collection_does_not_advance_to_one() {
 }
 
 #[test]
-fn a_witness_has_no_locks_to_lose_and_does_not_stop_an_advance() {
+fn a_stand_in_voter_has_no_locks_to_lose_and_does_not_stop_an_advance() {
     let mut cluster = Cluster::with_stock();
     // Every site but the one that is then written to, so that the search spans two groups.
     let nowhere =

@@ -96,7 +96,7 @@ impl Connection {
     pub(super) fn is_full_for(&self, kind: Kind) -> bool {
         match kind {
             Kind::Sent | Kind::Patient => false,
-            // What is being relayed does not count, or one router could keep a backup's acknowledgements from its primary.
+            // What is being relayed does not count, or one router could keep a secondary's acknowledgements from its primary.
             // But the last that was may have overshot its limit. That does, or together they could break the link.
             Kind::Offered => {
                 self.unsent_bytes() - self.queue.relayed_bytes().min(RELAYED_BYTES_MAX) > OFFERED_BYTES_MAX

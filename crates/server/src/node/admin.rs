@@ -38,9 +38,9 @@ pub struct NodeStatus {
     pub log_base: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
-    /// A primary whose own disk, or too many of whose backups' disks, are full.
+    /// A primary whose own disk, or too many of whose secondaries' disks, are full.
     pub refuses_writes: bool,
-    /// A backup that did catch up, and has since been cut off or left behind.
+    /// A secondary that did catch up, and has since been cut off or left behind.
     pub fallen_behind: bool,
     /// Routers' threads that reach it only through another member.
     pub relayed_links: u64,
@@ -50,7 +50,8 @@ pub struct NodeStatus {
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     Primary,
-    Backup,
+    #[serde(rename = "backup")]
+    Secondary,
     Recovering,
     #[default]
     Unreachable,
@@ -59,7 +60,7 @@ pub enum NodeState {
 impl NodeStatus {
     /// What a rolling restart waits for: the member votes, has caught up, and keeps up.
     pub fn is_ready(&self) -> bool {
-        matches!(self.state, NodeState::Primary | NodeState::Backup) && !self.fallen_behind
+        matches!(self.state, NodeState::Primary | NodeState::Secondary) && !self.fallen_behind
     }
 
     /// What it is waiting for, with its progress.
@@ -73,7 +74,7 @@ impl NodeState {
     pub fn name(self) -> &'static str {
         match self {
             Self::Primary => "primary",
-            Self::Backup => "backup",
+            Self::Secondary => "backup",
             Self::Recovering => "recovering",
             Self::Unreachable => "unreachable",
         }
@@ -230,7 +231,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
     NodeStatus {
         state: match replica.state {
             State::Primary => NodeState::Primary,
-            State::Backup => NodeState::Backup,
+            State::Secondary => NodeState::Secondary,
             State::Recovering => NodeState::Recovering,
         },
         term: replica.term.0,
@@ -239,7 +240,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         resyncs: replica.counters.resyncs,
         waiting_for: replica
             .waiting_for
-            .or_else(|| is_out_of_reach.then(|| "routers, some of which reach it only through a backup".into())),
+            .or_else(|| is_out_of_reach.then(|| "routers, some of which reach it only through a secondary".into())),
         progress: replica.progress,
         members: replica.members,
         elections: replica.counters.elections,
@@ -261,7 +262,7 @@ fn metrics(core: &Core, mut page: Page) -> Page {
     page.gauge("group_members", "How many members its group has", replica.members.len() as u64);
     page.gauge("term", "The latest term", replica.term.0);
     page.gauge("applied_index", "The last log entry in the store", replica.applied.0);
-    page.gauge("lag_entries", "Entries not applied here, or that the slowest backup lacks", replica.lag_entries);
+    page.gauge("lag_entries", "Entries not applied here, or that the slowest secondary lacks", replica.lag_entries);
     page.gauge("log_bytes", "The size of the log", replica.log_bytes);
     page.gauge("prepared_transactions", "Prepared, with no outcome here yet", status.prepared as u64);
     page.gauge("open_transactions", "Not yet prepared or committed", status.open as u64);
@@ -301,7 +302,7 @@ fn write_health(status: &NodeStatus, page: &mut Page) {
     page.gauge("recovering", "1 until this member has caught up", (status.state == NodeState::Recovering).into());
     page.gauge(
         "fallen_behind",
-        "1 on a backup that has since been cut off or left behind",
+        "1 on a secondary that has since been cut off or left behind",
         status.fallen_behind.into(),
     );
     page.gauge("disk_full", "1 while writes are refused for lack of space", status.disk_full.into());

@@ -5,7 +5,7 @@
 //! since the network may repeat any message.
 //!
 //! It does not for a thread that has stopped, nor for work that is running away, nor for a primary that is starved of
-//! processors while its backups are not. Those members are replaced as if there were no watchdog.
+//! processors while its secondaries are not. Those members are replaced as if there were no watchdog.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,7 +18,7 @@ use crate::net::{Links, MemberMessage, Party};
 
 /// A turn is borne for two election timeouts less than this, which is well within the ten seconds that are promised.
 const REPLACED_WITHIN: Duration = Duration::from_secs(7);
-/// A heartbeat and a third, which leaves time to speak before backups give up early.
+/// A heartbeat and a third, which leaves time to speak before secondaries give up early.
 const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(200);
 /// More than the copying that the largest statement needs.
 pub(super) const UNCOUNTED_IN_REQUEST_MAX: Duration = Duration::from_millis(400);
@@ -33,7 +33,7 @@ const REPEAT_EVERY: Duration = Duration::from_millis(100);
 pub(super) struct Pulse {
     /// The last sign of life that each peer was sent, and when.
     sent: Arc<Mutex<Vec<(PeerMessage, Instant)>>>,
-    has_uncrowded_backups: Arc<AtomicBool>,
+    has_uncrowded_secondaries: Arc<AtomicBool>,
 }
 
 impl Pulse {
@@ -49,12 +49,12 @@ impl Pulse {
         self.sent.lock().retain(|(message, _)| is_kept(message));
     }
 
-    pub(super) fn set_uncrowded_backups(&self, has_them: bool) {
-        self.has_uncrowded_backups.store(has_them, Relaxed);
+    pub(super) fn set_uncrowded_secondaries(&self, has_them: bool) {
+        self.has_uncrowded_secondaries.store(has_them, Relaxed);
     }
 
-    pub(super) fn has_uncrowded_backups(&self) -> bool {
-        self.has_uncrowded_backups.load(Relaxed)
+    pub(super) fn has_uncrowded_secondaries(&self) -> bool {
+        self.has_uncrowded_secondaries.load(Relaxed)
     }
 
     pub(super) fn is_leading(&self) -> bool {
@@ -109,15 +109,15 @@ impl LongTurn {
         now: Instant,
         latest: Scheduling,
         is_running_away: bool,
-        has_uncrowded_backups: bool,
+        has_uncrowded_secondaries: bool,
     ) -> bool {
         let has_run = std::mem::replace(&mut self.last, latest).processor_time < latest.processor_time;
-        if has_run || latest.is_runnable && !has_uncrowded_backups {
+        if has_run || latest.is_runnable && !has_uncrowded_secondaries {
             self.progressed_at = Some(now);
         }
         let running = latest.running.saturating_sub(self.first.running);
         let is_starved = latest.queued.saturating_sub(self.first.queued) > QUEUED_PER_RUNNING_MAX * running;
-        let should_go = is_running_away || is_starved && has_uncrowded_backups;
+        let should_go = is_running_away || is_starved && has_uncrowded_secondaries;
         let is_due = !should_go
             && now < self.borne_until
             && self.progressed_at.is_some_and(|at| now < at + PROGRESS_WITHIN)
@@ -134,7 +134,7 @@ impl LongTurn {
     }
 }
 
-/// Whether work that no budget is counting, at its pace so far, will have computed for a whole election timeout by the time that the backups give up.
+/// Whether work that no budget is counting, at its pace so far, will have computed for a whole election timeout by the time that the secondaries give up.
 /// So a loop that never ends gets as far on a crowded machine as on an idle one. Time in the kernel, which goes to fresh
 /// memory, is not `computed`.
 pub(super) fn is_running_away(computed: Duration, elapsed: Duration, election_timeout: Duration) -> bool {
@@ -146,13 +146,13 @@ mod tests {
     use super::*;
 
     /// When the pulse is repeated, given how the threads have fared by each time, and how many milliseconds a job has computed.
-    fn repeats(has_uncrowded_backups: bool, usage: impl Fn(u64) -> (Scheduling, u64)) -> Vec<u64> {
+    fn repeats(has_uncrowded_secondaries: bool, usage: impl Fn(u64) -> (Scheduling, u64)) -> Vec<u64> {
         let (began, ms) = (Instant::now(), Duration::from_millis);
         let mut turn = LongTurn::new(began + ms(150), usage(150).0, ms(1000));
         let repeats = (200..20_000).step_by(50).filter(|&at| {
             let (latest, computed) = usage(at);
             let is_running_away = is_running_away(ms(computed), ms(at), ms(1000));
-            turn.poll_repeat(began + ms(at), latest, is_running_away, has_uncrowded_backups)
+            turn.poll_repeat(began + ms(at), latest, is_running_away, has_uncrowded_secondaries)
         });
         repeats.collect()
     }
@@ -178,14 +178,14 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_waits_for_a_processor_is_spoken_for_if_its_backups_are_crowded_too() {
+    fn a_thread_that_waits_for_a_processor_is_spoken_for_if_its_secondaries_are_crowded_too() {
         let throughout = Vec::from_iter((200..=5100).step_by(100));
         assert_eq!(repeats(false, sharing(1, 100)), throughout);
         assert_eq!(repeats(false, sharing(3, 70)), throughout);
     }
 
     #[test]
-    fn starved_threads_are_not_spoken_for_beside_uncrowded_backups_however_many_they_are() {
+    fn starved_threads_are_not_spoken_for_beside_uncrowded_secondaries_however_many_they_are() {
         assert!(repeats(true, sharing(3, 70)).is_empty());
         assert_eq!(repeats(true, sharing(3, 20)).pop(), Some(5100), "they are only crowded");
     }

@@ -204,7 +204,7 @@ impl Watchdog {
         let is_running_away =
             threads.iter().filter_map(|it| it.seen).any(|job| job.is_running_away(self.election_timeout));
         let turn = self.long_turn.get_or_insert_with(|| LongTurn::new(now, latest, self.election_timeout));
-        if turn.poll_repeat(now, latest, is_running_away, self.pulse.has_uncrowded_backups()) {
+        if turn.poll_repeat(now, latest, is_running_away, self.pulse.has_uncrowded_secondaries()) {
             self.pulse.repeat(&mut lock(&self.links[0]));
         }
         let silence = turn.silence(now).div_duration_f64(self.election_timeout);
@@ -229,7 +229,7 @@ impl Watchdog {
     }
 
     fn suspect(&mut self, requester @ Requester { id, term }: Requester, complaint: Complaint) {
-        // A read holds up no backup's thread, so no silence would follow.
+        // A read holds up no secondary's thread, so no silence would follow.
         let is_named = complaint > Complaint::Slow || !self.pulse.is_leading();
         if is_named {
             self.tell_routers(NodeMessage::Suspect { id, term });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use waybill_node::{BackupScan, ProcessorUse, ScanJob};
+use waybill_node::{ProcessorUse, ScanJob, SecondaryScan};
 use waybill_protocol::RequestId;
 
 use super::intake::Batch;
@@ -34,7 +34,7 @@ pub(super) struct Workers {
     /// For what a client is waiting on, in pieces of under a millisecond.
     short: Pool,
     long: Pool,
-    /// A backup's pages wait for the disk, and its own thread never waits for them. A primary has none, and reads its moves here.
+    /// A secondary's pages wait for the disk, and its own thread never waits for them. A primary has none, and reads its moves here.
     reports: Pool,
     being_drafted: InProgress,
     /// With when it was made.
@@ -139,12 +139,12 @@ impl Workers {
         }
     }
 
-    pub(super) fn scan_as_backup(&self, core: &Core, job: BackupScan) {
+    pub(super) fn scan_as_secondary(&self, core: &Core, job: SecondaryScan) {
         let (store, mailbox) = (core.store().shared(), self.mailbox.clone());
         self.reports.run(move |activity| {
             let scanned =
                 waybill_rocks::reading_ahead(job.is_sequential(), || store.read(|store| job.run(store, activity)));
-            mailbox.post(Mail::BackupScanned(scanned))
+            mailbox.post(Mail::SecondaryScanned(scanned))
         });
     }
 

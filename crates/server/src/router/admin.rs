@@ -107,10 +107,10 @@ impl Admin {
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
                 page.counter("pages_read_again", "Pages read too early for other groups'", stats.pages_read_again);
-                page.counter("backup_pages", "Pages of long reads that a backup served", stats.backup_pages);
+                page.counter("backup_pages", "Pages of long reads that a secondary served", stats.backup_pages);
                 page.counter(
                     "backup_fallbacks",
-                    "Pages meant for a backup that went to the primary",
+                    "Pages meant for a secondary that went to the primary",
                     stats.backup_fallbacks,
                 );
                 page.gauge("change_streams", "Change streams that are open", stats.change_streams);
@@ -127,7 +127,7 @@ impl Admin {
                     page.gauge("groups_without_primary", "Those in which no primary answers it", lost as u64);
                     page.gauge(
                         "groups_relayed",
-                        "Those whose primary it reaches through a backup",
+                        "Those whose primary it reaches through a secondary",
                         groups_relayed as u64,
                     );
                 }

@@ -29,9 +29,9 @@ pub(crate) enum Wait {
     Backlog(Instant),
     /// For these rows to be brought into memory; see `prefetch`.
     Disk(Vec<Miss>),
-    /// For room on its link; see `windows`.
+    /// For room on its link; see `reply_buffers`.
     Link(Need),
-    /// For a backup to have answered; see `dating`.
+    /// For a secondary to have answered; see `dating`.
     Round(Round),
     /// For its turn with the workers, and then for the page that one is reading; see `workers`.
     FreeWorker,

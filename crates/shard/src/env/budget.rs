@@ -1,6 +1,6 @@
 //! How much work is done before the thread is given back.
 //!
-//! A node has one thread, and its backups elect another primary if that stays busy for a second. So work is counted,
+//! A node has one thread, and its secondaries elect another primary if that stays busy for a second. So work is counted,
 //! in rows or what takes about as long. A request gets a *time slice* of `rows_per_turn` rows. After half a slice's
 //! worth in all, further reads and writes join a backlog until the node has seen to its sockets and its log.
 

@@ -1,7 +1,7 @@
 //! Settings, the time, counters and the work budget.
 //!
 //! Invariant: all work is charged, and nothing but a break for the node's sockets and log takes a charge back. So no
-//! request can keep the thread until the backups elect another primary; see `budget`. `Env::metered` asserts it.
+//! request can keep the thread until the secondaries elect another primary; see `budget`. `Env::metered` asserts it.
 
 pub(crate) mod activity;
 pub(crate) mod budget;

@@ -143,7 +143,7 @@ impl Migrations {
         let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
         let MigrationBatch { departed, documents, may_yield, .. } = migration_batch;
         let (left, yields) = (progress.documents_done..departed.len() + documents.len(), *may_yield && env.is_busy());
-        let rows = if yields && !left.is_empty() { self.turns.slice_rows(env)? } else { left.len() };
+        let rows = if yields && !left.is_empty() { self.copy_slices.slice_rows(env)? } else { left.len() };
         for place in left.clone().take(rows) {
             // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
             let (first, shard_key, body) = match departed.get(place) {
@@ -163,9 +163,9 @@ impl Migrations {
             progress.documents_done += 1;
         }
         if rows < left.len() {
-            return Err(self.turns.yield_thread(env));
+            return Err(self.copy_slices.yield_thread(env));
         }
-        self.turns.end_slice(env);
+        self.copy_slices.end_slice(env);
         ledger.adopt_sessions(env, log, self, store, &migration_batch.sessions, progress)
     }
 

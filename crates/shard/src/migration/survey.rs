@@ -43,7 +43,8 @@ impl Migrations {
         let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
         let one_in = (bytes_per_sample / mean_bytes).max(1);
         let (step_rows, busy) = (env.config().rows_per_turn as usize, env.is_busy());
-        let limits = Limits { rows: if busy { self.turns.slice_rows(env)? } else { step_rows }, bytes: PAGE_BYTES_MAX };
+        let limits =
+            Limits { rows: if busy { self.copy_slices.slice_rows(env)? } else { step_rows }, bytes: PAGE_BYTES_MAX };
         let found = progress.surveyed.get_or_insert_default();
         let walk =
             Walk::over(held, keys).resumed_at(found.resume.as_ref().or(resume.as_ref()).unwrap_or(&Bytes::new()));
@@ -57,9 +58,9 @@ impl Migrations {
         found.bytes = found.bytes.saturating_add(stretch.passed.saturating_mul(mean_bytes));
         (found.cost, found.resume) = (found.cost + stretch.cost, stretch.rest.map(Walk::position));
         if busy && found.resume.is_some() && found.cost < step_rows / 2 {
-            return Err(self.turns.yield_thread(env));
+            return Err(self.copy_slices.yield_thread(env));
         }
-        self.turns.end_slice(env);
+        self.copy_slices.end_slice(env);
         let Surveyed { samples, bytes, resume, .. } = std::mem::take(&mut **found);
         Ok(Transferred::Samples { samples, bytes, resume, busy })
     }

@@ -1,7 +1,7 @@
 //! Checking the clock before a request is given a date that may be stored.
 //!
 //! This machine may have been frozen with both of its clocks, and nothing on it would show that. So the request waits,
-//! before any of it runs, until a backup has answered something that was sent after it arrived.
+//! before any of it runs, until a secondary has answered something that was sent after it arrived.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use waybill_protocol::{ClusterRequest, Instant, PeerClocks, Request};
 use crate::base::wait::{Round, Wait};
 use crate::log::Log;
 
-/// By then a silent backup has been forgotten. One that talks and yet does not answer may not hold writes up for ever.
+/// By then a silent secondary has been forgotten. One that talks and yet does not answer may not hold writes up for ever.
 const UNSETTLED_MAX: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -22,7 +22,7 @@ pub(crate) enum DateCheck {
         round: Round,
         question: u64,
     },
-    /// If the backup that answered has leapt ahead, either clock may be the wrong one, and the third must say which.
+    /// If the secondary that answered has leapt ahead, either clock may be the wrong one, and the third must say which.
     Settling {
         question: u64,
         until: Instant,

@@ -12,11 +12,11 @@ pub(crate) mod litter;
 mod load;
 mod plain_waits;
 pub(crate) mod prefetch;
+mod reply_buffers;
 mod routers;
 pub(crate) mod task;
 mod timings;
 pub(crate) mod waiting;
-mod windows;
 pub(crate) mod workers;
 
 use std::time::Duration;
@@ -99,7 +99,7 @@ impl Scheduler {
     }
 
     pub(crate) fn set_links_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
-        self.waiting.windows.set_unsent(unsent);
+        self.waiting.reply_buffers.set_unsent(unsent);
     }
 
     /// The first that there is now room for, on its link or with the workers.
@@ -124,7 +124,7 @@ impl Scheduler {
                 timings.next_reply = Some((link, message));
                 return Some((link, NodeMessage::Timing { id, held_micros, backlog_micros }));
             }
-            self.waiting.windows.release(link, id);
+            self.waiting.reply_buffers.release(link, id);
         }
         Some((link, message))
     }

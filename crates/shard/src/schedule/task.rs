@@ -127,7 +127,7 @@ impl Scheduler {
     pub(crate) fn hold_back(&mut self, env: &Env, log: &mut Log, data: &Data, task: &mut Task) -> Option<Wait> {
         task.is_new = false;
         if matches!(task.request, Request::Read(_) | Request::Write(_))
-            && !self.waiting.windows.may_run(task.link, task.arrived)
+            && !self.waiting.reply_buffers.may_run(task.link, task.arrived)
         {
             return Some(Wait::Link(Need::Run));
         }
@@ -174,13 +174,13 @@ impl Scheduler {
         let bytes = encoded_size(&result);
         let result = check_size(bytes).map_err(Failure::Error).and(result);
         let is_page = matches!(result, Ok(Reply::Page(_)));
-        if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes, task.dropped_pages) {
+        if is_page && !self.waiting.reply_buffers.admit_page(task.link, task.arrived, bytes, task.dropped_pages) {
             (task.progress, task.parks, task.date_check) = Default::default();
             task.dropped_pages += 1;
             self.park(env, log, txns, task, Wait::Link(Need::LargePage));
             return Ok(());
         }
-        self.waiting.windows.hold(task.link, task.id, bytes, is_page);
+        self.waiting.reply_buffers.hold(task.link, task.id, bytes, is_page);
         // The time that a rider takes says nothing of any queue.
         if bytes < LARGE_MESSAGE_BYTES && task.answering == Answering::AtOnce {
             self.waiting.timings.note_finished(task.link, task.id, task.arrived, env.now().instant);

@@ -13,9 +13,9 @@ use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
 use crate::schedule::plain_waits::REPORTED_AFTER;
+use crate::schedule::reply_buffers::ReplyBuffers;
 use crate::schedule::task::Task;
 use crate::schedule::timings::Timings;
-use crate::schedule::windows::Windows;
 use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
 use crate::txn::rank::{is_all_increments, priority_batch};
@@ -41,7 +41,7 @@ pub(crate) struct Waiting {
     backlog: BTreeSet<(Instant, Ticket)>,
     for_rounds: BTreeSet<(Round, Ticket)>,
     pub(super) timings: Timings,
-    pub(crate) windows: Windows,
+    pub(crate) reply_buffers: ReplyBuffers,
     pub(crate) workers: Workers,
     draft_bytes: usize,
     request_bytes: usize,
@@ -92,7 +92,7 @@ impl Waiting {
     }
 
     pub(super) fn first_with_room(&self) -> Option<Ticket> {
-        self.windows.first_with_room().or_else(|| self.workers.first_with_room())
+        self.reply_buffers.first_with_room().or_else(|| self.workers.first_with_room())
     }
 
     pub(crate) fn next_review(&self) -> Option<Instant> {
@@ -106,7 +106,7 @@ impl Waiting {
         match &wait {
             Wait::ToWrite(key) => txns.dequeue_waiter(key, ticket, task.rank),
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
-            Wait::Link(need) => self.windows.dequeue(task.link, *need, (task.arrived, ticket)),
+            Wait::Link(need) => self.reply_buffers.dequeue(task.link, *need, (task.arrived, ticket)),
             Wait::Round(round) => drop(self.for_rounds.remove(&(*round, ticket))),
             Wait::FreeWorker => self.workers.dequeue((task.arrived, ticket)),
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) | Wait::Worker => {}
@@ -221,7 +221,7 @@ impl Scheduler {
                 NEVER
             }
             Wait::Link(need) => {
-                self.waiting.windows.enqueue(task.link, need, (task.arrived, ticket));
+                self.waiting.reply_buffers.enqueue(task.link, need, (task.arrived, ticket));
                 NEVER
             }
             Wait::Round(round) => {

@@ -18,7 +18,7 @@ use crate::schedule::task::Task;
 use crate::serve::read::Reading;
 use crate::serve::{capped, changes, cluster, define, read, sessions, transfer, voting, write};
 use crate::txn::Transactions;
-use crate::txn::context::Liberties;
+use crate::txn::context::StatementOptions;
 
 /// `cached` may miss, so it is only for work that can stop at any read.
 pub(crate) fn serve_metered(
@@ -79,7 +79,7 @@ fn serve(
             let reading = Reading { read, progress, draft: drafts.get(0), scanning: &mut task.scanning };
             let page = read::read(env, log, data, txns, cached, reading).map_err(Halt::contained)?;
             env.counters_mut().pages += 1;
-            // Later pages may need rows that this one has not seen, and a backup has no overlay.
+            // Later pages may need rows that this one has not seen, and a secondary has no overlay.
             let confirms = read.time.is_fresh() && !read.reader_confirms;
             let safety = match (confirms, page.read_index.is_some() && Rule::ReplicateReadIndex.holds()) {
                 (true, true) => Safety::Fresh,
@@ -119,8 +119,8 @@ fn serve(
                 ref deferred,
                 ..
             } => {
-                let liberties =
-                    Liberties { may_refresh, may_share, wants_notice, pins, deferred, drafts, rank: task.rank };
+                let options =
+                    StatementOptions { may_refresh, may_share, wants_notice, pins, deferred, drafts, rank: task.rank };
                 scheduler.identify_router(task.link, participation.attempt.router, env.now().instant);
                 let written = write::write_in_transaction(
                     env,
@@ -135,7 +135,7 @@ fn serve(
                     participation,
                     snapshot,
                     age,
-                    liberties,
+                    options,
                 );
                 txns.note_request(participation.attempt, task.link);
                 (Reply::Written(written.map_err(Halt::contained)?), Safety::Seen)

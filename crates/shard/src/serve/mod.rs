@@ -4,7 +4,6 @@
 //! One that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a
 //! `Safety`.
 
-pub(crate) mod backup_read;
 pub(crate) mod capped;
 mod changes;
 mod cluster;
@@ -19,6 +18,7 @@ mod read;
 mod replicate;
 mod rules;
 mod scan_job;
+pub(crate) mod secondary_read;
 mod sessions;
 mod share;
 mod slices;

@@ -66,7 +66,7 @@ pub(crate) struct Executed {
 
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
-pub(crate) struct Liberties<'a> {
+pub(crate) struct StatementOptions<'a> {
     pub(crate) may_refresh: bool,
     pub(crate) may_share: bool,
     pub(crate) wants_notice: bool,

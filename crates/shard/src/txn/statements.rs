@@ -12,7 +12,7 @@ use crate::data::edit::ROW_OVERHEAD_BYTES;
 use crate::data::global::{gains, unposted};
 use crate::env::Env;
 use crate::log::Log;
-use crate::txn::context::{Executed, Liberties};
+use crate::txn::context::{Executed, StatementOptions};
 use crate::txn::locks::Mode;
 use crate::txn::{Transactions, Waiters};
 
@@ -41,14 +41,14 @@ impl Transactions {
         attempt: Attempt,
         snapshot: Timestamp,
         write: &Write,
-        liberties: Liberties<'_>,
+        options: StatementOptions<'_>,
         mut ran: Result<()>,
     ) -> Result<Written> {
         let is_next = match &ran {
-            Err(Halt::Wait(Wait::ToWrite(lock))) if liberties.wants_notice && write.statements.len() == 1 => {
+            Err(Halt::Wait(Wait::ToWrite(lock))) if options.wants_notice && write.statements.len() == 1 => {
                 // Any later, and the lock might be free before the statement had come back.
                 let is_just_prepared = |holder| self.prepared.get(holder).map(|it| it.held_since == env.now().instant);
-                self.locks.keep_first_place(lock, liberties.rank, is_just_prepared)
+                self.locks.keep_first_place(lock, options.rank, is_just_prepared)
             }
             _ => false,
         };

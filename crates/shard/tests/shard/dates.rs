@@ -1,4 +1,4 @@
-//! A primary that may have been frozen, clocks and all, gives no date until a backup has answered.
+//! A primary that may have been frozen, clocks and all, gives no date until a secondary has answered.
 
 use std::time::Duration;
 
@@ -41,16 +41,16 @@ fn await_seconds(primary: &mut Primary, id: RequestId) -> u32 {
 }
 
 #[test]
-fn a_thawed_primary_gives_no_date_until_its_backups_have_told_it_the_time() {
+fn a_thawed_primary_gives_no_date_until_its_secondaries_have_told_it_the_time() {
     for kind in 0..3 {
-        let (mut primary, mut witnesses) = (Primary::new(ShardConfig::default()), Witnesses::default());
+        let (mut primary, mut clock_peers) = (Primary::new(ShardConfig::default()), ClockPeers::default());
         let (now, truth) = (primary.now, primary.now.wall.after(FROZEN_FOR));
-        (1..3).for_each(|backup| witnesses.hear(now.instant, backup, now.wall));
-        primary.shard.set_peer_clocks(witnesses.peer_clocks());
+        (1..3).for_each(|secondary| clock_peers.hear(now.instant, secondary, now.wall));
+        primary.shard.set_peer_clocks(clock_peers.peer_clocks());
         let id = send(&mut primary, kind);
-        for backup in 1..3 {
-            witnesses.hear(now.instant, backup, truth);
-            primary.shard.set_peer_clocks(witnesses.peer_clocks());
+        for secondary in 1..3 {
+            clock_peers.hear(now.instant, secondary, truth);
+            primary.shard.set_peer_clocks(clock_peers.peer_clocks());
             primary.pass(100);
         }
         assert_eq!(await_seconds(&mut primary, id), truth.seconds(), "{kind}");
@@ -58,12 +58,12 @@ fn a_thawed_primary_gives_no_date_until_its_backups_have_told_it_the_time() {
 }
 
 #[test]
-fn a_backup_that_has_leapt_ahead_holds_a_date_up_only_for_a_while() {
-    let (mut primary, mut witnesses) = (Primary::new(ShardConfig::default()), Witnesses::default());
+fn a_secondary_that_has_leapt_ahead_holds_a_date_up_only_for_a_while() {
+    let (mut primary, mut clock_peers) = (Primary::new(ShardConfig::default()), ClockPeers::default());
     let now = primary.now;
-    (1..3).for_each(|backup| witnesses.hear(now.instant, backup, now.wall));
-    witnesses.hear(now.instant, 1, now.wall.after(FROZEN_FOR));
-    primary.shard.set_peer_clocks(witnesses.peer_clocks());
+    (1..3).for_each(|secondary| clock_peers.hear(now.instant, secondary, now.wall));
+    clock_peers.hear(now.instant, 1, now.wall.after(FROZEN_FOR));
+    primary.shard.set_peer_clocks(clock_peers.peer_clocks());
     let id = send(&mut primary, 0);
     assert!(await_seconds(&mut primary, id) <= primary.now.wall.seconds());
 }

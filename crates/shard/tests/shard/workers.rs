@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::*;
-use waybill_shard::{Activity, BackupScan, Drafts, Requester, ScanJob, ShardConfig};
+use waybill_shard::{Activity, Drafts, Requester, ScanJob, SecondaryScan, ShardConfig};
 use waybill_storage::{MemoryStore, Rows, Scan, Store, StoreError, Table};
 
 use crate::primary::*;
@@ -251,8 +251,8 @@ fn a_drafted_lock_finds_what_others_and_its_own_transaction_have_written_since()
     }
 }
 
-/// The rest of a long read of ten documents by an index, on a backup that has the primary's own store.
-fn rest_on_backup(meanwhile: impl FnOnce(&mut Primary)) -> BackupPage {
+/// The rest of a long read of ten documents by an index, on a secondary that has the primary's own store.
+fn rest_on_secondary(meanwhile: impl FnOnce(&mut Primary)) -> BackupPage {
     let mut primary = Primary::new(ShardConfig { rows_per_turn: 2, ..ShardConfig::default() });
     let build = primary.add_index(rawdoc! { "key": { "units": 1 }, "name": "units" });
     primary.call(build).unwrap();
@@ -261,7 +261,7 @@ fn rest_on_backup(meanwhile: impl FnOnce(&mut Primary)) -> BackupPage {
     let first = page(primary.call(read.clone()));
     let read = Read { time: ReadTime::At(first.time), resume: first.resume, ..read };
     let request = BackupRead { read, read_index: *first.read_index.unwrap() }.into();
-    let job = BackupScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
+    let job = SecondaryScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
     let mut rest = job.run(Some(&overtaken(&mut primary, meanwhile)), &Activity::default()).page.unwrap();
     if let BackupPage::Read(page, _) = &mut rest {
         page.matched += first.matched;
@@ -270,27 +270,27 @@ fn rest_on_backup(meanwhile: impl FnOnce(&mut Primary)) -> BackupPage {
 }
 
 #[test]
-fn a_backup_reads_at_the_admitted_time_whatever_is_applied_meanwhile() {
-    let rest = rest_on_backup(|primary| (1..=10).for_each(|id| drop(primary.write(delete(rawdoc! { "_id": id })))));
+fn a_secondary_reads_at_the_admitted_time_whatever_is_applied_meanwhile() {
+    let rest = rest_on_secondary(|primary| (1..=10).for_each(|id| drop(primary.write(delete(rawdoc! { "_id": id })))));
     assert!(matches!(&rest, BackupPage::Read(page, _) if page.matched == 10), "{rest:?}");
 }
 
 #[test]
-fn a_backup_refuses_a_page_whose_rows_may_have_gone_while_it_was_read() {
+fn a_secondary_refuses_a_page_whose_rows_may_have_gone_while_it_was_read() {
     let pass_horizon = |primary: &mut Primary| {
         for _ in 0..100 {
             primary.write(add(1));
             primary.pass(10_000);
         }
     };
-    assert!(matches!(rest_on_backup(pass_horizon), BackupPage::Refused));
-    Rule::switch_off(Some(Rule::RecheckBackupPage));
-    assert!(matches!(rest_on_backup(pass_horizon), BackupPage::Read(..)));
+    assert!(matches!(rest_on_secondary(pass_horizon), BackupPage::Refused));
+    Rule::switch_off(Some(Rule::RecheckSecondaryPage));
+    assert!(matches!(rest_on_secondary(pass_horizon), BackupPage::Read(..)));
     Rule::switch_off(None);
     let changes: [fn(&mut Collection); 3] =
         [|it| it.indexes.clear(), |it| it.dropped = true, |it| it.placed_at = Timestamp(u64::MAX / 2)];
     for change in changes {
-        let rest = rest_on_backup(|primary| {
+        let rest = rest_on_secondary(|primary| {
             change(&mut primary.collection);
             primary.collection.version += 1;
             primary.install();
@@ -313,7 +313,7 @@ fn slice_on_secondary(is_incremental: bool, meanwhile: impl FnOnce(&mut Primary)
     let admitted = page(primary.call(read.clone()));
     assert!(admitted.documents.is_empty());
     let request = BackupRead { read, read_index: *admitted.read_index.unwrap() }.into();
-    let job = BackupScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
+    let job = SecondaryScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
     let BackupPage::Read(page, _) =
         job.run(Some(&overtaken(&mut primary, meanwhile)), &Activity::default()).page.unwrap()
     else {

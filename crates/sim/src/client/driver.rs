@@ -49,7 +49,7 @@ pub(crate) struct LockPredictor {
     /// See `DATED_SEEDS`.
     pub stores_dates: bool,
     /// See `SECONDARY_SEEDS`.
-    pub prefers_backups: bool,
+    pub prefers_secondaries: bool,
     pub routers: usize,
     /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
@@ -127,7 +127,7 @@ impl Driver {
         if self.lock_predictor.stores_dates {
             crate::twin::add_dates(&mut command);
         }
-        if self.lock_predictor.prefers_backups && !command.contains_key("getMore") {
+        if self.lock_predictor.prefers_secondaries && !command.contains_key("getMore") {
             command.insert("$readPreference", doc! {"mode": "secondaryPreferred"});
         }
         command.insert("$db", database);

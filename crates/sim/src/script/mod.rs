@@ -188,7 +188,7 @@ impl Story {
             };
             let state = match status.replica.state {
                 State::Primary => "primary",
-                State::Backup => "backup",
+                State::Secondary => "secondary",
                 State::Recovering => "recovering",
             };
             let counters = status.replica.counters;

@@ -54,7 +54,7 @@ impl Client {
             let mut documents = Vec::new();
             for group in groups.ok_or_else(|| violation!(Promise::Durable, "a backup lacks {namespace}"))? {
                 let read = doc! {"readSnapshot": collection.name(), "group": group, "readConcern": &concern};
-                let part = match self.driver.lock_predictor.prefers_backups {
+                let part = match self.driver.lock_predictor.prefers_secondaries {
                     true => {
                         let name = format!("{:?} {group}", entry.and_then(|entry| entry.get("identity")));
                         self.read_in_slices(read, earlier.entry(name).or_default()).await?

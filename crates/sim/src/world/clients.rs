@@ -67,7 +67,7 @@ impl World {
             meets_reshaping: self.shape.router.balancer_period.is_some(),
             strays: false,
             stores_dates: self.stores_dates,
-            prefers_backups: self.prefers_backups,
+            prefers_secondaries: self.prefers_secondaries,
             routers: self.routers.len(),
             causal: true,
             timeout: seconds(30),

@@ -80,7 +80,7 @@ pub(crate) struct World {
     pub stores_dates: bool,
     /// No group has fewer.
     pub voters_min: usize,
-    pub prefers_backups: bool,
+    pub prefers_secondaries: bool,
     is_upgrading: bool,
     pub watch: watch::Watch,
     pub forger: Option<crate::Forger>,
@@ -144,7 +144,7 @@ impl World {
             patience: Patience::default(),
             stores_dates: false,
             voters_min: MEMBERS,
-            prefers_backups: false,
+            prefers_secondaries: false,
             is_upgrading: false,
             watch: watch::Watch::default(),
             forger: None,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_node::{
-    BackupScanned, Drafts, Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, Scanned,
-    State,
+    Drafts, Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, Scanned,
+    SecondaryScanned, State,
 };
 use waybill_protocol::{GroupId, LinkId, LogIndex, MemberId, Request, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
@@ -49,7 +49,7 @@ pub(super) enum Input {
     LogDone(Result<(), LogError>),
     Prefetched(PrefetchId),
     Scanned(Scanned),
-    BackupScanned(BackupScanned),
+    SecondaryScanned(SecondaryScanned),
     FreeSpace(u64),
     Retire,
 }
@@ -225,7 +225,7 @@ impl World {
             match input {
                 Input::Router(link, message, drafts) => core.handle_drafted(now, link, message, drafts),
                 Input::Scanned(scanned) => core.handle_scanned(now, scanned),
-                Input::BackupScanned(scanned) => core.handle_backup_scanned(scanned),
+                Input::SecondaryScanned(scanned) => core.handle_secondary_scanned(scanned),
                 Input::LinkClosed(link) => core.handle_link_closed(now, link),
                 Input::Peer(message) => core.handle_peer_message(now, message),
                 Input::PeerLost(member) => core.handle_peer_lost(now, member),
@@ -293,7 +293,7 @@ impl World {
                 self.agenda.after(duration, Event::LogJobDone { node, run: host.machine.run });
             }
             Effect::Scan(job) => self.begin_scan(node, job),
-            Effect::BackupScan(job) => self.begin_backup_scan(node, job),
+            Effect::SecondaryScan(job) => self.begin_secondary_scan(node, job),
             Effect::Prefetch(Prefetch { id, misses }) => {
                 let host = &self.nodes[node];
                 assert!(!misses.is_empty(), "{} parked a request with nothing to fetch", host.name());

@@ -51,11 +51,11 @@ mod tests {
 
     const CATALOG: usize = MEMBERS;
 
-    /// The balancer's reads renew the catalog's ceiling faster than its second backup is sent the entries.
-    fn ever_renewing(second_backup_delay: Duration) -> World {
+    /// The balancer's reads renew the catalog's ceiling faster than its trailing secondary is sent the entries.
+    fn ever_renewing(trailing_delay: Duration) -> World {
         let mut shape = Shape::new(1, 3);
         shape.node.shard.ceiling_lead = millis(50);
-        shape.node.replica.second_backup_delay = second_backup_delay;
+        shape.node.replica.trailing_delay = trailing_delay;
         shape.router.balancer_period = Some(millis(40));
         let mut world = World::new(shape, Dice::new(0), false).unwrap();
         world.register_groups(1).unwrap();
@@ -85,8 +85,8 @@ mod tests {
     fn a_member_that_is_stuck_is_caught_though_it_lacks_only_renewals() {
         for place in 0..MEMBERS - 1 {
             let mut world = ever_renewing(millis(100));
-            let backup = World::members(CATALOG).filter(|&node| Some(node) != world.primary(CATALOG)).nth(place);
-            world.machine(Process::Node(backup.unwrap())).paused = true;
+            let secondary = World::members(CATALOG).filter(|&node| Some(node) != world.primary(CATALOG)).nth(place);
+            world.machine(Process::Node(secondary.unwrap())).paused = true;
             assert_eq!(world.settle().unwrap_err().promise, Promise::Progress);
         }
     }
@@ -95,7 +95,7 @@ mod tests {
     fn a_member_that_trails_by_more_than_it_should_is_not_excused() {
         let mut world = ever_renewing(millis(600));
         // The members are running, so only the check sees this.
-        world.shape.node.replica.second_backup_delay = millis(100);
+        world.shape.node.replica.trailing_delay = millis(100);
         world.run_for(seconds(1)).unwrap();
         assert!(!rests_though_not_level(&mut world));
     }

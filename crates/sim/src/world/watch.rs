@@ -27,7 +27,7 @@ pub(crate) struct Watch {
     primaries: BTreeMap<(GroupId, Term), MemberId>,
     /// The first member to apply an entry sets what the others must apply. With the time at which it did.
     entries: BTreeMap<(GroupId, u64), (Bytes, Duration)>,
-    /// When a member of each group last applied an entry later than a backup should.
+    /// When a member of each group last applied an entry later than a secondary should.
     last_late: BTreeMap<GroupId, Duration>,
     /// Present while the cluster settles.
     pub(super) renewals: Option<Renewals>,
@@ -159,9 +159,9 @@ impl World {
             | NodeMessage::Window { .. } => (None, None),
             NodeMessage::Configuration { .. } => (None, None),
             NodeMessage::BackupPage { page, .. } => match page {
-                BackupPage::Read(..) => (None, Some(Path::BackupPage)),
-                BackupPage::Refused => (None, Some(Path::BackupRefused)),
-                BackupPage::Unavailable => (None, Some(Path::BackupUnavailable)),
+                BackupPage::Read(..) => (None, Some(Path::SecondaryPage)),
+                BackupPage::Refused => (None, Some(Path::SecondaryRefused)),
+                BackupPage::Unavailable => (None, Some(Path::SecondaryUnavailable)),
             },
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Suspect { .. }
@@ -341,7 +341,7 @@ impl World {
     }
 
     /// Routers never stop reading the catalog, and under a short `ceiling_lead` it may never be level. It is at rest all
-    /// the same if, for as long as a backup may trail, it has logged only renewals and no member has been late.
+    /// the same if, for as long as a secondary may trail, it has logged only renewals and no member has been late.
     pub(super) fn only_renews(&self, group: &[NodeHost]) -> bool {
         let Some(renewals) = &self.watch.renewals else { return false };
         let (id, committed) = (group[0].group, committed_in(group));
@@ -361,9 +361,9 @@ impl World {
         false
     }
 
-    /// The second backup is sent an entry late, and may hear that it is committed only with the next heartbeat.
+    /// The trailing secondary is sent an entry late, and may hear that it is committed only with the next heartbeat.
     fn trail_max(&self) -> Duration {
-        self.shape.node.replica.second_backup_delay + self.shape.node.replica.heartbeat
+        self.shape.node.replica.trailing_delay + self.shape.node.replica.heartbeat
     }
 
     fn check_nothing_left(&self) -> Result<(), Violation> {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waybill_node::{Activity, BackupScan, Drafts, ScanJob};
+use waybill_node::{Activity, Drafts, ScanJob, SecondaryScan};
 use waybill_protocol::{LinkId, RouterMessage, decode};
 
 use super::nodes::{Input, NodeProcess};
@@ -21,7 +21,7 @@ pub(super) struct Workers {
 
 enum Step {
     Run(ScanJob),
-    RunAsBackup(BackupScan),
+    RunAsSecondary(SecondaryScan),
     Return(Box<Input>),
 }
 
@@ -49,8 +49,8 @@ impl World {
         self.add_step(node, Step::Run(job));
     }
 
-    pub(super) fn begin_backup_scan(&mut self, node: usize, job: BackupScan) {
-        self.add_step(node, Step::RunAsBackup(job));
+    pub(super) fn begin_secondary_scan(&mut self, node: usize, job: SecondaryScan) {
+        self.add_step(node, Step::RunAsSecondary(job));
     }
 
     pub(super) fn step_worker(&mut self, node: usize, run: u32) {
@@ -64,9 +64,9 @@ impl World {
                 let scanned = job.run(core.store(), &Activity::default());
                 self.add_step(node, Step::Return(Input::Scanned(scanned).into()));
             }
-            Step::RunAsBackup(job) => {
+            Step::RunAsSecondary(job) => {
                 let scanned = job.run(Some(core.store()), &Activity::default());
-                self.add_step(node, Step::Return(Input::BackupScanned(scanned).into()));
+                self.add_step(node, Step::Return(Input::SecondaryScanned(scanned).into()));
             }
             Step::Return(input) => self.tell_node(node, *input),
         }

@@ -127,7 +127,7 @@ pub(crate) enum Command {
     Settings(control::SettingsArgs),
     /// Have every process read its certificates again. No connection is closed
     ReloadCertificates(groups::Target),
-    /// Have a group's primary hand over to a backup, so that clients do not notice
+    /// Have a group's primary hand over to a secondary, so that clients do not notice
     StepDown {
         #[command(flatten)]
         target: groups::Target,

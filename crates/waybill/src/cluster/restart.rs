@@ -16,7 +16,7 @@ use super::{launch, up};
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 const STALL_MAX: Duration = Duration::from_secs(60);
-/// A backup says that it has caught up one heartbeat before its primary knows.
+/// A secondary says that it has caught up one heartbeat before its primary knows.
 pub(super) const HEARTBEATS: Duration = Duration::from_millis(300);
 
 /// Restarts those that are named, or all.
@@ -68,7 +68,7 @@ fn estimate(elapsed: Duration, done: &[Process], rest: &[Process]) -> Option<Dur
     Some(elapsed.checked_div(done.len() as u32)? * (rest.len() as u32 - routers) + ROUTER * routers)
 }
 
-/// Backups come first, so that each group hands over only once.
+/// Secondaries come first, so that each group hands over only once.
 fn order(layout: &Layout, names: &[String]) -> anyhow::Result<Vec<Process>> {
     let mut statuses = ClusterStatus::gather(layout).processes;
     if let Some(name) = names.iter().find(|name| statuses.iter().all(|status| status.process.name != **name)) {

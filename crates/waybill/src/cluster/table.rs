@@ -74,7 +74,7 @@ const TROUBLES: [(&str, Symptom); 5] = [
     ("Serving, but a member's disk is full", |members| {
         primary(members).is_some_and(|primary| !primary.refuses_writes) && members.iter().any(|member| member.disk_full)
     }),
-    ("Some routers reach the primary only through a backup", |members| {
+    ("Some routers reach the primary only through a secondary", |members| {
         primary(members).is_some_and(|primary| primary.relayed_links > 0)
     }),
 ];
@@ -85,14 +85,17 @@ fn primary<'a>(members: &[&'a NodeStatus]) -> Option<&'a NodeStatus> {
 }
 
 #[test]
-fn a_backup_that_is_full_or_has_fallen_behind_is_no_spare() {
-    let [primary, backup] =
-        [NodeState::Primary, NodeState::Backup].map(|state| NodeStatus { state, ..NodeStatus::default() });
+fn a_secondary_that_is_full_or_has_fallen_behind_is_no_spare() {
+    let [primary, secondary] =
+        [NodeState::Primary, NodeState::Secondary].map(|state| NodeStatus { state, ..NodeStatus::default() });
     for (third, said) in [
-        (backup.clone(), "Every group has a primary, and all its members."),
-        (NodeStatus { disk_full: true, ..backup.clone() }, "Serving, but a member's disk is full: g0."),
-        (NodeStatus { fallen_behind: true, ..backup.clone() }, "Serving, but short of a member: g0."),
+        (secondary.clone(), "Every group has a primary, and all its members."),
+        (NodeStatus { disk_full: true, ..secondary.clone() }, "Serving, but a member's disk is full: g0."),
+        (NodeStatus { fallen_behind: true, ..secondary.clone() }, "Serving, but short of a member: g0."),
     ] {
-        assert_eq!(verdict([&primary, &backup, &third].map(|it| ("g0", it)).into_iter(), &BTreeMap::new()).text, said);
+        assert_eq!(
+            verdict([&primary, &secondary, &third].map(|it| ("g0", it)).into_iter(), &BTreeMap::new()).text,
+            said
+        );
     }
 }

@@ -25,7 +25,7 @@ use super::{launch, register, replace};
 const DEFAULT_PORT: u16 = 27017;
 
 const SERVING_TIME_MAX: Duration = Duration::from_secs(120);
-/// Once every group has a primary, how long to wait for the last backups too.
+/// Once every group has a primary, how long to wait for the last secondaries too.
 const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(5);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 

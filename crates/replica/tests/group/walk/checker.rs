@@ -65,12 +65,12 @@ impl Checker {
         }
     }
 
-    /// A router takes a primary's word if a backup gives the same digest.
+    /// A router takes a primary's word if a secondary gives the same digest.
     pub(super) fn check_digests(&self, machines: &mut [Machine]) {
         let deposed = machines.iter().filter(|it| it.replica.is_primary() && it.replica.term() < self.latest_term());
         for digest in Vec::from_iter(deposed.filter_map(|it| it.replica.configuration())) {
-            let is_seconded = machines.iter_mut().any(|it| it.replica.configuration_as_backup() == Some(digest));
-            assert!(!is_seconded, "lost writes: a backup seconds a deposed primary");
+            let is_seconded = machines.iter_mut().any(|it| it.replica.configuration_as_secondary() == Some(digest));
+            assert!(!is_seconded, "lost writes: a secondary seconds a deposed primary");
         }
     }
 }

@@ -135,8 +135,8 @@ impl Walk {
         match event {
             Event::Write => self.write(),
             Event::Lag => {
-                let backups = self.machines.iter().filter(|it| !it.replica.is_primary()).map(|it| it.id);
-                self.laggards = backups.choose_multiple(&mut self.random, self.checker.membership.voters() / 2);
+                let secondaries = self.machines.iter().filter(|it| !it.replica.is_primary()).map(|it| it.id);
+                self.laggards = secondaries.choose_multiple(&mut self.random, self.checker.membership.voters() / 2);
             }
             Event::Stall => machine.is_stalled = true,
             Event::StallStore => machine.disk.0.borrow_mut().is_store_stuck = true,
@@ -312,8 +312,8 @@ impl Walk {
 
     /// An event, to the kind of machine that it hurts most, and then the talk that is likeliest to make something of it.
     fn stage(&mut self, event: Event) {
-        let backups = self.machines.iter().filter(|it| !it.is_lost && !it.replica.is_primary());
-        let longest = backups.map(|it| it.positions.votes_from).max().unwrap_or_default();
+        let secondaries = self.machines.iter().filter(|it| !it.is_lost && !it.replica.is_primary());
+        let longest = secondaries.map(|it| it.positions.votes_from).max().unwrap_or_default();
         let is_likely = |it: &Machine| match event {
             Event::Write | Event::Stall | Event::HandOver | Event::Shrink => it.replica.is_primary(),
             Event::LoseDisk => !it.is_lost && it.positions.votes_from == longest,

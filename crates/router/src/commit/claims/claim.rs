@@ -17,7 +17,7 @@ use waybill_protocol::{
 };
 
 use super::Coordinator;
-use super::canvass::Canvass;
+use super::round::ClaimRound;
 use crate::commit::abort::{Abort, SPLIT};
 use crate::commit::status::{Shown, Sought};
 use crate::error::Cause;
@@ -48,9 +48,9 @@ impl Coordinator {
 
     /// The result is never `Anchored`.
     async fn claim(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
-        let (id, mut canvass) = (claim.id, Canvass::new(self, claim));
-        let mut claim_result = canvass.run(locked).await?;
-        let quorum = canvass.into_quorum();
+        let (id, mut round) = (claim.id, ClaimRound::new(self, claim));
+        let mut claim_result = round.run(locked).await?;
+        let quorum = round.into_quorum();
         let (has_passed, anchors) = (quorum.has_result(ClaimResult::Passed), quorum.anchors());
         if has_passed || !anchors.is_empty() {
             let has_committed = Box::pin(self.poll_anchors(id, anchors, has_passed)).await?;
@@ -70,7 +70,7 @@ impl Coordinator {
             return Err(Cause::new(Code::ShardNotFound, "a transaction's anchor is a group that the catalog lacks"));
         }
         Ok(Rule::PollAnchors.holds()
-            && self.canvass(id, &anchors, false, Sought::TransactionOrWrite).await? == Shown::Commit)
+            && self.inquire_of(id, &anchors, false, Sought::TransactionOrWrite).await? == Shown::Commit)
     }
 
     /// Whether three claim replicas now hold the anchor.
@@ -104,9 +104,9 @@ impl Coordinator {
 
     /// Gives the gravest result that comes soon, and whether a majority has ruled.
     async fn claim_briefly(&self, claim: Claim) -> (ClaimResult, bool) {
-        let mut canvass = Canvass::new(self, claim);
-        canvass.run_briefly().await;
-        let quorum = canvass.into_quorum();
+        let mut round = ClaimRound::new(self, claim);
+        round.run_briefly().await;
+        let quorum = round.into_quorum();
         self.call_each(&quorum.anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();
         (quorum.gravest().unwrap_or(ClaimResult::Granted), quorum.verdict().is_some())
     }
@@ -119,7 +119,7 @@ impl Coordinator {
         locked: &[GroupId],
     ) -> Result<(), Abort> {
         let claim = Claim { is_committing: true, is_contended, ..Claim::to_start(id, attempt) };
-        match Canvass::new(self, claim).run(|| locked.into()).await {
+        match ClaimRound::new(self, claim).run(|| locked.into()).await {
             Ok(ClaimResult::Granted) => Ok(()),
             Ok(ClaimResult::Passed) => Err(Abort::Superseded),
             Ok(ClaimResult::Refused | ClaimResult::Anchored(_) | ClaimResult::Committing) => Err(Abort::Split),

@@ -1,4 +1,4 @@
-//! Counting the results of one claim. It sends nothing and waits for nothing: `canvass` does that.
+//! Counting the results of one claim. It sends nothing and waits for nothing: `round` does that.
 //!
 //! Invariant: each of a bucket's five claim replicas counts once, by its first result, wherever and however often it answers.
 

@@ -1,4 +1,4 @@
-//! Asking for a page: how large it is, whose memory holds it, and whether a backup reads it.
+//! Asking for a page: how large it is, whose memory holds it, and whether a secondary reads it.
 
 use waybill_protocol::{BackupRead, Document, GroupId, Page, Query, Read, ReadIndex, ReadTime, Yield};
 
@@ -92,14 +92,14 @@ impl Scan {
             resume: stream.resume.clone(),
         };
         if let Some(read_index) = &stream.read_index
-            && let Some(page) = Box::pin(self.ask_backup(operation, stream.group, &read, **read_index)).await?
+            && let Some(page) = Box::pin(self.ask_secondary(operation, stream.group, &read, **read_index)).await?
         {
             return Ok(page);
         }
         operation.ask_read(&self.route, stream.group, read).await
     }
 
-    async fn ask_backup(
+    async fn ask_secondary(
         &self,
         operation: &Operation,
         group: GroupId,
@@ -107,7 +107,7 @@ impl Scan {
         read_index: ReadIndex,
     ) -> Result<Option<Page>, Cause> {
         let page =
-            operation.ask_backup_to_read(&self.route, group, BackupRead { read: read.clone(), read_index }).await?;
+            operation.ask_secondary_to_read(&self.route, group, BackupRead { read: read.clone(), read_index }).await?;
         let counters = operation.worker.process();
         if page.is_some() { &counters.backup_pages } else { &counters.backup_fallbacks }.increment();
         Ok(page.map(|page| Page { read_index: Some(read_index.into()), ..page }))

@@ -23,7 +23,7 @@ pub(in crate::read) struct Stream {
     /// The sort key of the first of them, once it has been needed.
     pub(super) head: Option<Vec<u8>>,
     pub(super) resume: Option<Bytes>,
-    /// While it has one, its pages come from a backup.
+    /// While it has one, its pages come from a secondary.
     pub(super) read_index: Option<Box<ReadIndex>>,
     pub(super) limit: Option<u64>,
     /// As in `Read`, for the first page.

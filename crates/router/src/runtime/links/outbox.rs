@@ -126,7 +126,7 @@ impl Links {
             if let RouterMessage::BackupRead { id, read } = message
                 && !has_room(to, encoded_size(read))
             {
-                self.backup_reads.answer(to, *id, BackupPage::Unavailable);
+                self.secondary_reads.answer(to, *id, BackupPage::Unavailable);
                 continue;
             }
             let mut send = |message: &RouterMessage, is_patient| match via {

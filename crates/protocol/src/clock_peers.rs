@@ -5,7 +5,7 @@
 //! of the quickest message, and the time that is surely past is no later. The cluster's logical time would not do: it
 //! follows the fastest clock of all.
 //!
-//! A machine that has been frozen, stopwatch and all, cannot know it until it hears a witness. So whoever stamps a date
+//! A machine that has been frozen, stopwatch and all, cannot know it until it hears a peer. So whoever stamps a date
 //! must first have an answer to something that it asked after the request came, and then `is_settled_since`.
 
 use std::collections::BTreeMap;
@@ -15,12 +15,12 @@ use crate::{Instant, Now, Timestamp};
 
 /// What other machines have said that their wall clocks read.
 #[derive(Debug)]
-pub struct Witnesses<K> {
+pub struct ClockPeers<K> {
     heard: BTreeMap<K, Heard>,
     peer_clocks: PeerClocks,
-    /// When a witness last leapt ahead. It may be that this machine's stopwatch has stood still, or run slow, instead.
+    /// When a peer last leapt ahead. It may be that this machine's stopwatch has stood still, or run slow, instead.
     leapt_at: Option<Instant>,
-    /// When a witness was last found ahead as it was first heard, which may have the same cause, and the latest question then.
+    /// When a peer was last found ahead as it was first heard, which may have the same cause, and the latest question then.
     met_ahead: Option<(Instant, u64)>,
 }
 
@@ -28,7 +28,7 @@ pub struct Witnesses<K> {
 struct Heard {
     at: Instant,
     latest: Timestamp,
-    /// What that clock would have read when this process started. It serves on if the witness falls silent.
+    /// What that clock would have read when this process started. It serves on if the peer falls silent.
     origin: Duration,
     /// Since when its readings have been too early for that, and the highest origin among them. They may only have been
     /// delayed, and nearly all are, a little.
@@ -48,7 +48,7 @@ struct Setting {
     origin: Duration,
 }
 
-/// All that they come to. The default is that of no witness, and leaves a clock as it is.
+/// All that they come to. The default is that of no peer, and leaves a clock as it is.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PeerClocks {
     /// The highest of their latest readings.
@@ -66,38 +66,38 @@ pub struct PeerClocks {
 
 /// A clock that is less slow than this is left as it is. Expiry waits for longer.
 const SLOWNESS_MAX: Duration = Duration::from_millis(250);
-/// A witness that stays behind for this long has had its clock put back.
+/// A peer that stays behind for this long has had its clock put back.
 const DELAY_MAX: Duration = Duration::from_secs(10);
-/// After a leap, a witness that has been silent for this long cannot speak for the stopwatch, and is forgotten.
+/// After a leap, a peer that has been silent for this long cannot speak for the stopwatch, and is forgotten.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
-impl<K> Default for Witnesses<K> {
+impl<K> Default for ClockPeers<K> {
     fn default() -> Self {
         Self { heard: BTreeMap::new(), peer_clocks: PeerClocks::default(), leapt_at: None, met_ahead: None }
     }
 }
 
-impl<K: Ord> Witnesses<K> {
-    pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
-        self.hear_with(now, witness, wall, None);
+impl<K: Ord> ClockPeers<K> {
+    pub fn hear(&mut self, now: Instant, peer: K, wall: Timestamp) {
+        self.hear_with(now, peer, wall, None);
     }
 
-    /// As `hear`, for a witness that also gives its stopwatch, and the run of its process that this belongs to. If only
+    /// As `hear`, for a peer that also gives its stopwatch, and the run of its process that this belongs to. If only
     /// its wall clock has leapt, that is no sign of a freeze here.
-    pub fn hear_both_clocks(&mut self, now: Instant, witness: K, theirs: Now, run: u64) {
+    pub fn hear_both_clocks(&mut self, now: Instant, peer: K, theirs: Now, run: u64) {
         let origin = theirs.wall.to_unix().saturating_sub(theirs.instant.0);
-        self.hear_with(now, witness, theirs.wall, Some(Setting { run, origin }));
+        self.hear_with(now, peer, theirs.wall, Some(Setting { run, origin }));
     }
 
-    fn hear_with(&mut self, now: Instant, witness: K, wall: Timestamp, setting: Option<Setting>) {
+    fn hear_with(&mut self, now: Instant, peer: K, wall: Timestamp, setting: Option<Setting>) {
         let origin = wall.to_unix().saturating_sub(now.0);
         if !self.peer_clocks.is_empty()
             && origin > self.peer_clocks.origin + SLOWNESS_MAX
-            && !self.heard.contains_key(&witness)
+            && !self.heard.contains_key(&peer)
         {
             self.met_ahead = Some((now, self.peer_clocks.asked));
         }
-        let heard = self.heard.entry(witness).or_insert(Heard {
+        let heard = self.heard.entry(peer).or_insert(Heard {
             at: now,
             latest: wall,
             origin,
@@ -148,19 +148,19 @@ impl<K: Ord> Witnesses<K> {
         }
     }
 
-    /// Each is put to every witness, and has a higher number than the last.
+    /// Each is put to every peer, and has a higher number than the last.
     pub fn note_question(&mut self, number: u64) {
         self.peer_clocks.asked = number;
     }
 
     /// Comes before `hear`, for the same message.
-    pub fn note_answer(&mut self, witness: K, question: u64) {
-        self.heard.entry(witness).and_modify(|heard| heard.answered = heard.answered.max(question));
+    pub fn note_answer(&mut self, peer: K, question: u64) {
+        self.heard.entry(peer).and_modify(|heard| heard.answered = heard.answered.max(question));
     }
 
     /// It has left for good, so it would never say that its clock has been put right.
-    pub fn dismiss(&mut self, witness: K) {
-        if self.heard.remove(&witness).is_some() {
+    pub fn dismiss(&mut self, peer: K) {
+        if self.heard.remove(&peer).is_some() {
             self.peer_clocks.latest = self.latest();
             self.weigh_origins();
         }
@@ -192,7 +192,7 @@ impl PeerClocks {
         self.latest.is_none()
     }
 
-    /// For a date that may be stored: this machine's own, unless most witnesses say that it is slow. Their time is
+    /// For a date that may be stored: this machine's own, unless most peers say that it is slow. Their time is
     /// carried forward by the stopwatch, since their messages may be held up.
     pub fn stamp(self, now: Now) -> Timestamp {
         let theirs = self.origin.saturating_add(now.instant.0);
@@ -208,7 +208,7 @@ impl PeerClocks {
         self.unsettled_after.is_none_or(|answered| answered > question)
     }
 
-    /// Like `stamp`, but not ahead of every witness either. Others stamp by it, so it too carries their time forward.
+    /// Like `stamp`, but not ahead of every peer either. Others stamp by it, so it too carries their time forward.
     pub fn median(self, now: Now) -> Timestamp {
         let fastest = self.highest_origin.map(|origin| Timestamp::from_unix(origin.saturating_add(now.instant.0)));
         self.stamp(now).min(fastest.unwrap_or(Timestamp::MAX))
@@ -234,12 +234,12 @@ mod tests {
     #[test]
     fn no_one_wrong_clock_stamps_early_or_expires_early_even_with_a_member_down() {
         for (wrong, error, silent) in (0..3 * 2 * 3).map(|case| (case % 3, [-7200, 7200][case / 3 % 2], case / 6)) {
-            let (mut witnesses, error_of) = (Witnesses::default(), |member| if member == wrong { error } else { 0 });
+            let (mut peers, error_of) = (ClockPeers::default(), |member| if member == wrong { error } else { 0 });
             for second in 0..100 {
                 for peer in (1..3).filter(|peer| *peer != silent || second == 0) {
-                    witnesses.hear(at(second, 0).instant, peer, at(second, error_of(peer)).wall);
+                    peers.hear(at(second, 0).instant, peer, at(second, error_of(peer)).wall);
                 }
-                let (peer_clocks, own, truth) = (witnesses.peer_clocks(), at(second, error_of(0)), at(second, 0).wall);
+                let (peer_clocks, own, truth) = (peers.peer_clocks(), at(second, error_of(0)), at(second, 0).wall);
                 let case = format!("member {wrong} is off by {error}, {silent} is silent, second {second}");
                 assert!(peer_clocks.surely_past(own) <= truth, "{case}");
                 assert_eq!(peer_clocks.stamp(own), own.wall.max(truth), "{case}");
@@ -247,11 +247,11 @@ mod tests {
         }
     }
 
-    /// The router shares a machine with the backup that is slow.
+    /// The router shares a machine with the secondary that is slow.
     #[test]
     fn a_primary_tells_a_slow_router_no_early_date_even_with_a_member_down() {
         for heard_until in [0, 1, 50] {
-            let (mut primary, mut router) = (Witnesses::default(), Witnesses::default());
+            let (mut primary, mut router) = (ClockPeers::default(), ClockPeers::default());
             for second in 0..100 {
                 let (now, slow) = (at(second, 0), at(second, -7200));
                 primary.hear(now.instant, 1, slow.wall);
@@ -265,8 +265,8 @@ mod tests {
     }
 
     #[test]
-    fn a_fast_primary_tells_the_time_of_its_backups() {
-        let mut primary = Witnesses::default();
+    fn a_fast_primary_tells_the_time_of_its_secondaries() {
+        let mut primary = ClockPeers::default();
         (1..3).for_each(|peer| primary.hear(at(0, 0).instant, peer, at(0, 0).wall));
         primary.hear(at(100, 0).instant, 1, at(100, 0).wall);
         assert_eq!(primary.peer_clocks().median(at(100, 7200)), at(100, 0).wall);
@@ -275,23 +275,23 @@ mod tests {
     #[test]
     fn a_slow_clocks_stamps_keep_up_while_every_message_is_held_up() {
         for error in [-7200, -5, 0] {
-            let mut witnesses = Witnesses::default();
+            let mut peers = ClockPeers::default();
             for (second, peer, delay) in [(0, 1, 0), (0, 2, 0), (30, 1, 29), (30, 2, 29)] {
-                witnesses.hear(at(second, 0).instant, peer, at(second, -delay).wall);
+                peers.hear(at(second, 0).instant, peer, at(second, -delay).wall);
             }
-            assert_eq!(witnesses.peer_clocks().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
+            assert_eq!(peers.peer_clocks().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
         }
     }
 
     #[test]
     fn so_they_do_whenever_that_begins_though_few_messages_are_as_quick_as_the_quickest() {
         for held_from in 1..40 {
-            let mut witnesses = Witnesses::default();
+            let mut peers = ClockPeers::default();
             for second in 0..held_from + 8 {
                 let jitter = Duration::from_millis(second.into());
                 let sent = if second < held_from { second } else { held_from };
-                witnesses.hear(at(second, 0).instant + jitter, 1, at(sent, 0).wall);
-                let stamp = witnesses.peer_clocks().stamp(at(second + 1, -7200));
+                peers.hear(at(second, 0).instant + jitter, 1, at(sent, 0).wall);
+                let stamp = peers.peer_clocks().stamp(at(second + 1, -7200));
                 assert!(stamp > at(second, 0).wall, "held up from {held_from}, at {second}");
             }
         }
@@ -299,105 +299,105 @@ mod tests {
 
     /// As a virtual machine's do while it is frozen.
     #[test]
-    fn a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still() {
+    fn a_silent_peer_does_not_hide_that_both_of_this_machines_clocks_have_stood_still() {
         for silent_from in [1, 10] {
-            let mut witnesses = Witnesses::default();
+            let mut peers = ClockPeers::default();
             for second in 0..20 {
                 let lost = if second < 10 { 0 } else { 7200 };
-                witnesses.hear(at(second, 0).instant, 1, at(second, lost).wall);
+                peers.hear(at(second, 0).instant, 1, at(second, lost).wall);
                 if second < silent_from {
-                    witnesses.hear(at(second, 0).instant, 2, at(second, lost).wall);
+                    peers.hear(at(second, 0).instant, 2, at(second, lost).wall);
                 }
-                assert_eq!(witnesses.peer_clocks().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
+                assert_eq!(peers.peer_clocks().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
             }
         }
     }
 
     #[test]
     fn nor_does_it_if_the_other_is_first_heard_afterwards() {
-        let mut witnesses = Witnesses::default();
-        witnesses.hear(at(0, 0).instant, 2, at(0, 0).wall);
-        witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
-        assert!(!witnesses.peer_clocks().is_settled_since(0));
-        witnesses.note_question(1);
-        witnesses.note_answer(1, 1);
-        witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
-        assert!(witnesses.peer_clocks().is_settled_since(0));
-        assert_eq!(witnesses.peer_clocks().stamp(at(5, 0)), at(5, 7200).wall);
+        let mut peers = ClockPeers::default();
+        peers.hear(at(0, 0).instant, 2, at(0, 0).wall);
+        peers.hear(at(5, 0).instant, 1, at(5, 7200).wall);
+        assert!(!peers.peer_clocks().is_settled_since(0));
+        peers.note_question(1);
+        peers.note_answer(1, 1);
+        peers.hear(at(5, 0).instant, 1, at(5, 7200).wall);
+        assert!(peers.peer_clocks().is_settled_since(0));
+        assert_eq!(peers.peer_clocks().stamp(at(5, 0)), at(5, 7200).wall);
     }
 
-    /// The second witness says nothing, or what was on its way as this machine froze, or that the first is wrong.
+    /// The second peer says nothing, or what was on its way as this machine froze, or that the first is wrong.
     #[test]
-    fn a_leap_leaves_the_date_unsettled_until_the_other_witness_answers_or_is_forgotten() {
+    fn a_leap_leaves_the_date_unsettled_until_the_other_peer_answers_or_is_forgotten() {
         for other in [None, Some(7200), Some(0)] {
-            let (mut witnesses, now) = (Witnesses::default(), at(0, 0));
-            witnesses.note_question(1);
-            (1..3).for_each(|peer| witnesses.hear(now.instant, peer, now.wall));
-            assert!(witnesses.peer_clocks().is_settled_since(1));
-            witnesses.note_question(2);
-            witnesses.note_answer(1, 2);
-            witnesses.hear(now.instant, 1, at(0, 7200).wall);
-            assert!(!witnesses.peer_clocks().is_settled_since(1));
-            witnesses.note_answer(2, 1);
-            witnesses.hear(now.instant, 2, now.wall);
-            assert!(!witnesses.peer_clocks().is_settled_since(1));
+            let (mut peers, now) = (ClockPeers::default(), at(0, 0));
+            peers.note_question(1);
+            (1..3).for_each(|peer| peers.hear(now.instant, peer, now.wall));
+            assert!(peers.peer_clocks().is_settled_since(1));
+            peers.note_question(2);
+            peers.note_answer(1, 2);
+            peers.hear(now.instant, 1, at(0, 7200).wall);
+            assert!(!peers.peer_clocks().is_settled_since(1));
+            peers.note_answer(2, 1);
+            peers.hear(now.instant, 2, now.wall);
+            assert!(!peers.peer_clocks().is_settled_since(1));
             if let Some(lead) = other {
-                witnesses.note_answer(2, 2);
-                witnesses.hear(now.instant + SILENCE_MAX / 2, 2, at(0, lead).wall.after(SILENCE_MAX / 2));
+                peers.note_answer(2, 2);
+                peers.hear(now.instant + SILENCE_MAX / 2, 2, at(0, lead).wall.after(SILENCE_MAX / 2));
             }
-            witnesses.hear(at(1, 0).instant, 1, at(1, 7200).wall);
-            assert!(witnesses.peer_clocks().is_settled_since(1), "{other:?}");
-            assert_eq!(witnesses.peer_clocks().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
+            peers.hear(at(1, 0).instant, 1, at(1, 7200).wall);
+            assert!(peers.peer_clocks().is_settled_since(1), "{other:?}");
+            assert_eq!(peers.peer_clocks().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
         }
     }
 
-    /// The other witness has been silent from the first.
+    /// The other peer has been silent from the first.
     #[test]
-    fn a_witness_whose_wall_clock_alone_has_leapt_is_not_taken_for_a_freeze_here() {
+    fn a_peer_whose_wall_clock_alone_has_leapt_is_not_taken_for_a_freeze_here() {
         let frozen = at(7210, 0);
         let restarted = Now { instant: at(1, 0).instant, ..frozen };
         for (theirs, run, truth) in [(at(10, 7200), 0, at(10, 0)), (frozen, 0, frozen), (restarted, 1, frozen)] {
-            let mut witnesses = Witnesses::default();
-            (1..3).for_each(|peer| witnesses.hear_both_clocks(at(0, 0).instant, peer, at(0, 0), 0));
+            let mut peers = ClockPeers::default();
+            (1..3).for_each(|peer| peers.hear_both_clocks(at(0, 0).instant, peer, at(0, 0), 0));
             for _ in 0..2 {
-                witnesses.hear_both_clocks(at(10, 0).instant, 1, theirs, run);
-                assert_eq!(witnesses.peer_clocks().stamp(at(10, 0)), truth.wall, "{theirs:?}");
+                peers.hear_both_clocks(at(10, 0).instant, 1, theirs, run);
+                assert_eq!(peers.peer_clocks().stamp(at(10, 0)), truth.wall, "{theirs:?}");
             }
         }
     }
 
     #[test]
     fn nor_that_both_run_slow() {
-        let mut witnesses = Witnesses::default();
-        witnesses.hear(at(0, 0).instant, 2, at(0, 0).wall);
+        let mut peers = ClockPeers::default();
+        peers.hear(at(0, 0).instant, 2, at(0, 0).wall);
         for second in 0..100 {
             let truth = at(second, 0).wall.after(Duration::from_millis(100) * second);
-            witnesses.hear(at(second, 0).instant, 1, truth);
-            assert!(witnesses.peer_clocks().stamp(at(second, 0)).after(SLOWNESS_MAX) >= truth, "at {second}");
+            peers.hear(at(second, 0).instant, 1, truth);
+            assert!(peers.peer_clocks().stamp(at(second, 0)).after(SLOWNESS_MAX) >= truth, "at {second}");
         }
     }
 
     #[test]
-    fn a_witness_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard() {
-        let mut witnesses = Witnesses::default();
+    fn a_peer_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard() {
+        let mut peers = ClockPeers::default();
         for tenth in 0..200 {
             let passed = Duration::from_millis(100 * tenth);
             let now = Now { instant: Instant(passed), wall: at(0, 0).wall.after(passed) };
             for (peer, lead) in [(1, if tenth < 50 { 0 } else { 7200 }), (2, 0)] {
-                witnesses.hear(now.instant, peer, now.wall.after(Duration::from_secs(lead)));
-                assert_eq!(witnesses.peer_clocks().stamp(now), now.wall);
+                peers.hear(now.instant, peer, now.wall.after(Duration::from_secs(lead)));
+                assert_eq!(peers.peer_clocks().stamp(now), now.wall);
             }
         }
     }
 
     #[test]
-    fn a_late_message_does_not_slow_a_witness_and_a_clock_that_was_put_back_does() {
-        let mut witnesses = Witnesses::default();
+    fn a_late_message_does_not_slow_a_peer_and_a_clock_that_was_put_back_does() {
+        let mut peers = ClockPeers::default();
         for (second, peer, error) in [(0, 1, 0), (0, 2, 0), (90, 1, -89), (90, 2, 0)] {
-            witnesses.hear(at(second, 0).instant, peer, at(second, error).wall);
+            peers.hear(at(second, 0).instant, peer, at(second, error).wall);
         }
-        assert_eq!(witnesses.peer_clocks().stamp(at(90, -7200)), at(90, 0).wall);
-        witnesses.hear(at(101, 0).instant, 1, at(101, -89).wall);
-        assert_eq!(witnesses.peer_clocks().stamp(at(101, -7200)), at(101, -89).wall);
+        assert_eq!(peers.peer_clocks().stamp(at(90, -7200)), at(90, 0).wall);
+        peers.hear(at(101, 0).instant, 1, at(101, -89).wall);
+        assert_eq!(peers.peer_clocks().stamp(at(101, -7200)), at(101, -89).wall);
     }
 }

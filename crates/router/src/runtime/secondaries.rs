@@ -1,4 +1,4 @@
-//! Asking a backup whether its primary still leads, which takes one round trip where the primary's own check takes two.
+//! Asking a secondary whether its primary still leads, which takes one round trip where the primary's own check takes two.
 
 use std::pin::Pin;
 use std::time::Duration;
@@ -36,17 +36,17 @@ impl Questions {
 }
 
 impl Runtime {
-    /// As `ask_backup`, unless the primary's own check would be the better bargain.
-    pub(crate) fn ask_backup_beside_read(&self, group: GroupId) -> Option<Question<'_>> {
+    /// As `ask_secondary`, unless the primary's own check would be the better bargain.
+    pub(crate) fn ask_secondary_beside_read(&self, group: GroupId) -> Option<Question<'_>> {
         let is_worthwhile = self.local().links.borrow().should_confirm_read(self.now().instant, group);
-        is_worthwhile.then(|| self.ask_backup(group)).flatten()
+        is_worthwhile.then(|| self.ask_secondary(group)).flatten()
     }
 
-    /// `None` if there is no link to a backup.
-    pub(crate) fn ask_backup(&self, group: GroupId) -> Option<Question<'_>> {
+    /// `None` if there is no link to a secondary.
+    pub(crate) fn ask_secondary(&self, group: GroupId) -> Option<Question<'_>> {
         let mut questions = self.local().questions.borrow_mut();
         questions.last_id.0 += 1;
-        let key = (self.local().links.borrow_mut().ask_backup(group, questions.last_id)?, questions.last_id);
+        let key = (self.local().links.borrow_mut().ask_secondary(group, questions.last_id)?, questions.last_id);
         let (asker, answer) = oneshot::channel();
         questions.waiting.insert(key, asker);
         Some(Question { worker: self, key, answer })
@@ -54,7 +54,7 @@ impl Runtime {
 }
 
 impl Question<'_> {
-    /// Whether the backup soon gives the configuration that the primary has. If not, another is asked next time.
+    /// Whether the secondary soon gives the configuration that the primary has. If not, another is asked next time.
     pub(crate) async fn confirms(&mut self, primarys: Option<Configuration>) -> bool {
         let answer = self.worker.until(self.worker.now().instant + PATIENCE, Pin::new(&mut self.answer)).await;
         let confirms = primarys.is_some() && answer == Some(Ok(primarys));

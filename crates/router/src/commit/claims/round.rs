@@ -24,7 +24,7 @@ const SEARCH_AFTER: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the claim replicas. Dropping it drops its requests, so a silent group builds up no backlog.
-pub(super) struct Canvass<'w> {
+pub(super) struct ClaimRound<'w> {
     worker: &'w Coordinator,
     claim: Claim,
     quorum: ClaimQuorum,
@@ -34,7 +34,7 @@ pub(super) struct Canvass<'w> {
     declined: Groups,
 }
 
-impl<'w> Canvass<'w> {
+impl<'w> ClaimRound<'w> {
     pub(super) fn new(worker: &'w Coordinator, claim: Claim) -> Self {
         let (calls, awaited, declined) = Default::default();
         Self { worker, claim, quorum: ClaimQuorum::new(claim.id.session), calls, awaited, declined }

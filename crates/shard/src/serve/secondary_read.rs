@@ -28,28 +28,28 @@ use crate::serve::{explain, read, slices};
 
 /// Call `run` on any thread, and hand the result back.
 #[derive(Debug)]
-pub struct BackupScan {
+pub struct SecondaryScan {
     pub link: LinkId,
     pub requester: Requester,
     pub request: Box<BackupRead>,
     pub rows_max: u32,
 }
 
-/// What a `BackupScan` found. An error is the store's own trouble.
-pub struct BackupScanned {
+/// What a `SecondaryScan` found. An error is the store's own trouble.
+pub struct SecondaryScanned {
     pub link: LinkId,
     pub id: RequestId,
     pub page: Result<BackupPage, StoreError>,
 }
 
-impl BackupScan {
+impl SecondaryScan {
     /// Whether it goes through the documents in the order of their keys, and so through each of the store's files from start to end.
     pub fn is_sequential(&self) -> bool {
         matches!(self.request.read.yields, Yield::Slice(_))
     }
 
     /// It waits for the disk. `store` is absent if it has been closed. `activity` is this thread's own.
-    pub fn run(self, store: Option<&dyn Store>, activity: &Activity) -> BackupScanned {
+    pub fn run(self, store: Option<&dyn Store>, activity: &Activity) -> SecondaryScanned {
         let page = match store.map_or(Ok(BackupPage::Unavailable), |store| self.read(store, activity)) {
             Ok(page) => Ok(page),
             Err(Halt::Store(error @ (StoreError::Damaged(_) | StoreError::Failed(_)))) => Err(error),
@@ -57,7 +57,7 @@ impl BackupScan {
             Err(_) => Ok(BackupPage::Refused),
         };
         activity.end();
-        BackupScanned { link: self.link, id: self.requester.id, page }
+        SecondaryScanned { link: self.link, id: self.requester.id, page }
     }
 
     fn read(&self, store: &dyn Store, activity: &Activity) -> Result<BackupPage> {
@@ -75,7 +75,7 @@ impl BackupScan {
         let view = View::new(store, &staged, &seen);
         let source = Source { view, documents: &documents, own: None, time, rows_max: self.rows_max };
         let found = read::page(source, read, &mut search, Some(bookmark))?;
-        if Rule::RecheckBackupPage.holds() {
+        if Rule::RecheckSecondaryPage.holds() {
             let collection = self.readable_collection(store)?;
             let mut indexes = search.legs().iter().filter_map(|leg| leg.index.as_ref());
             let has_indexes = indexes.all(|used| collection.index(used.id).is_some_and(|it| it.is_ready_at(time)));
@@ -94,7 +94,7 @@ impl BackupScan {
         activity.begin("a read", None::<Arc<CollectionState>>, Some(self.requester));
         let (staged, seen) = (StagedRows::default(), Cell::default());
         let page = slices::read_as_secondary(View::new(store, &staged, &seen), id, slice, time, self.rows_max)?;
-        if Rule::RecheckBackupPage.holds() {
+        if Rule::RecheckSecondaryPage.holds() {
             // A drop turns the one row into the other in a single entry, so they are looked for in this order.
             let definition = store.get(Table::Records, &keys::collection(id))?;
             let is_live =

@@ -16,13 +16,13 @@ const SLICES_IN_ONE: usize = 128;
 const NEXT_TURN: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct CopySlices {
     last_slice_at: Option<Instant>,
     /// That slice left some of its batch, so the time since is that of a turn.
     has_yielded: bool,
 }
 
-impl Turns {
+impl CopySlices {
     /// How many documents a slice may take now. Where turns are long it takes more, or a copy would all but stop.
     pub(super) fn slice_rows(&self, env: &Env) -> Result<usize> {
         let now = env.now().instant;

@@ -24,10 +24,10 @@ const DROPPED_PAGES_MAX: u8 = 2;
 
 /// Only of the links that owe something, or are waited for.
 #[derive(Default)]
-pub(crate) struct Windows(FxHashMap<LinkId, Window>);
+pub(crate) struct ReplyBuffers(FxHashMap<LinkId, ReplyBuffer>);
 
 #[derive(Default)]
-struct Window {
+struct ReplyBuffer {
     /// As the driver last reported.
     unsent_bytes: usize,
     /// Replies that are still in the outbox.
@@ -39,24 +39,24 @@ struct Window {
     queues: [BTreeSet<(Instant, Ticket)>; 2],
 }
 
-impl Windows {
+impl ReplyBuffers {
     /// Links that are not listed have sent all that they were given.
     pub(crate) fn set_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
-        self.0.values_mut().for_each(|window| window.unsent_bytes = 0);
+        self.0.values_mut().for_each(|buffer| buffer.unsent_bytes = 0);
         unsent.for_each(|(link, bytes)| self.0.entry(link).or_default().unsent_bytes = bytes);
-        self.0.retain(|_, window| window.owed_bytes() > 0 || window.queues.iter().any(|queue| !queue.is_empty()));
+        self.0.retain(|_, buffer| buffer.owed_bytes() > 0 || buffer.queues.iter().any(|queue| !queue.is_empty()));
     }
 
     pub(crate) fn may_run(&self, link: LinkId, arrived: Instant) -> bool {
-        self.0.get(&link).is_none_or(|window| window.admits(Need::Run, arrived))
+        self.0.get(&link).is_none_or(|buffer| buffer.admits(Need::Run, arrived))
     }
 
     /// If so, it must be sent. `dropped` counts the read's earlier pages.
     pub(crate) fn admit_page(&mut self, link: LinkId, arrived: Instant, bytes: usize, dropped: u8) -> bool {
-        let Some(window) = self.0.get_mut(&link).filter(|_| bytes >= LARGE_MESSAGE_BYTES) else { return true };
-        let is_admitted = dropped >= DROPPED_PAGES_MAX || window.admits(Need::LargePage, arrived);
+        let Some(buffer) = self.0.get_mut(&link).filter(|_| bytes >= LARGE_MESSAGE_BYTES) else { return true };
+        let is_admitted = dropped >= DROPPED_PAGES_MAX || buffer.admits(Need::LargePage, arrived);
         if is_admitted {
-            window.passed_bytes = 0;
+            buffer.passed_bytes = 0;
         }
         is_admitted
     }
@@ -64,19 +64,19 @@ impl Windows {
     /// A reply has gone to the outbox.
     pub(crate) fn hold(&mut self, link: LinkId, id: RequestId, bytes: usize, is_page: bool) {
         if bytes >= COUNTED_BYTES_MIN {
-            let window = self.0.entry(link).or_default();
-            *window.held.entry(id).or_default() += bytes;
-            window.held_bytes += bytes;
+            let buffer = self.0.entry(link).or_default();
+            *buffer.held.entry(id).or_default() += bytes;
+            buffer.held_bytes += bytes;
         }
-        if let Some(window) = self.0.get_mut(&link).filter(|_| !is_page || bytes < LARGE_MESSAGE_BYTES) {
-            window.passed_bytes = window.passed_bytes.saturating_add(bytes);
+        if let Some(buffer) = self.0.get_mut(&link).filter(|_| !is_page || bytes < LARGE_MESSAGE_BYTES) {
+            buffer.passed_bytes = buffer.passed_bytes.saturating_add(bytes);
         }
     }
 
     /// It has left the outbox.
     pub(crate) fn release(&mut self, link: LinkId, id: RequestId) {
-        if let Some(window) = self.0.get_mut(&link) {
-            window.held_bytes -= window.held.remove(&id).unwrap_or(0);
+        if let Some(buffer) = self.0.get_mut(&link) {
+            buffer.held_bytes -= buffer.held.remove(&id).unwrap_or(0);
         }
     }
 
@@ -85,18 +85,18 @@ impl Windows {
     }
 
     pub(crate) fn dequeue(&mut self, link: LinkId, need: Need, place: (Instant, Ticket)) {
-        self.0.get_mut(&link).into_iter().for_each(|window| _ = window.queues[need as usize].remove(&place));
+        self.0.get_mut(&link).into_iter().for_each(|buffer| _ = buffer.queues[need as usize].remove(&place));
     }
 
     /// The earliest request that there is now room for.
     pub(crate) fn first_with_room(&self) -> Option<Ticket> {
-        let needs = self.0.values().flat_map(|window| [Need::LargePage, Need::Run].map(|need| (window, need)));
-        let firsts = needs.filter(|(window, need)| window.has_room(*need));
-        firsts.filter_map(|(window, need)| window.queues[need as usize].first()).min().map(|&(_, ticket)| ticket)
+        let needs = self.0.values().flat_map(|buffer| [Need::LargePage, Need::Run].map(|need| (buffer, need)));
+        let firsts = needs.filter(|(buffer, need)| buffer.has_room(*need));
+        firsts.filter_map(|(buffer, need)| buffer.queues[need as usize].first()).min().map(|&(_, ticket)| ticket)
     }
 }
 
-impl Window {
+impl ReplyBuffer {
     fn owed_bytes(&self) -> usize {
         self.unsent_bytes + self.held_bytes
     }

@@ -16,7 +16,7 @@ const UPSERTED_BYTES_MAX: usize = 64 << 20;
 const ID_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Haul {
+pub(crate) struct ResultBudget {
     error_bytes: usize,
     upserted_bytes: usize,
     room_in_reply: Option<usize>,
@@ -25,11 +25,11 @@ pub(crate) struct Haul {
 impl Operation {
     /// For a command whose one reply lists every upserted `_id`. An upsert that might not fit fails, and does not run.
     pub fn limit_upserted_ids(&mut self, bytes: usize) {
-        self.haul.room_in_reply = Some(bytes);
+        self.result_budget.room_in_reply = Some(bytes);
     }
 }
 
-impl Haul {
+impl ResultBudget {
     /// Whether this many more upserts may be sent.
     pub(super) fn check_room(&self, upserts: usize) -> Result<(), Cause> {
         if self.room_in_reply.is_some_and(|room| self.upserted_bytes + upserts * ID_BYTES > room) {

@@ -18,7 +18,7 @@ const LOOK_PERIOD: Duration = Duration::from_millis(1);
 const COUNTED_AHEAD_MAX: usize = 50 * AT_ONCE;
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct FairQueue {
     taken: usize,
     waiting: BTreeSet<Ticket>,
     /// The highest that has had its turn.
@@ -36,9 +36,9 @@ pub(crate) struct Ticket {
 }
 
 /// Ends when it is dropped.
-pub(crate) struct Turn(Arc<Mutex<Turns>>);
+pub(crate) struct Turn(Arc<Mutex<FairQueue>>);
 
-struct Waiting<'a>(&'a Mutex<Turns>, Ticket);
+struct Waiting<'a>(&'a Mutex<FairQueue>, Ticket);
 
 impl Ticket {
     pub(crate) fn at_front(self) -> Self {
@@ -46,7 +46,7 @@ impl Ticket {
     }
 }
 
-impl Turns {
+impl FairQueue {
     /// Or else how many are ahead.
     fn take(&mut self, ticket: Ticket) -> Result<(), usize> {
         let ahead = self.taken + self.waiting.range(..ticket).take(COUNTED_AHEAD_MAX).count();
@@ -65,17 +65,17 @@ impl Turns {
 
 impl Changes {
     pub(crate) fn queue_for_turn(&self, tenant: Option<Tenant>) -> Ticket {
-        let turns = &mut *lock(&self.process().turns);
-        let rank = turns.ranks_given.entry(tenant).or_insert(turns.rank_served);
-        (*rank, turns.last_serial) = (*rank + 1, turns.last_serial + 1);
-        Ticket { rank: *rank, serial: turns.last_serial }
+        let fair_queue = &mut *lock(&self.process().fair_queue);
+        let rank = fair_queue.ranks_given.entry(tenant).or_insert(fair_queue.rank_served);
+        (*rank, fair_queue.last_serial) = (*rank + 1, fair_queue.last_serial + 1);
+        Ticket { rank: *rank, serial: fair_queue.last_serial }
     }
 
     pub(crate) async fn await_turn_to_read(&self, ticket: Ticket, until: Instant) -> Option<Turn> {
-        let turns = &self.process().turns;
-        let _waiting = Waiting(turns, ticket);
+        let fair_queue = &self.process().fair_queue;
+        let _waiting = Waiting(fair_queue, ticket);
         loop {
-            let Err(ahead) = lock(turns).take(ticket) else { return Some(Turn(turns.clone())) };
+            let Err(ahead) = lock(fair_queue).take(ticket) else { return Some(Turn(fair_queue.clone())) };
             let left = until - self.now().instant;
             if left.is_zero() {
                 return None;

@@ -17,7 +17,7 @@ const SPELL_MIN: Duration = Duration::from_millis(50);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Of one write. Dropping it gives the right of way back.
-pub(super) struct Losses {
+pub(super) struct Starvation {
     worker: Writes,
     collection: CollectionId,
     age: Timestamp,
@@ -43,7 +43,7 @@ struct Spell {
     until: Instant,
 }
 
-impl Losses {
+impl Starvation {
     pub(super) fn new(worker: &Writes, collection: CollectionId, age: Timestamp) -> Self {
         let (wasted, quickest) = (Duration::ZERO, Duration::MAX);
         Self { worker: worker.clone(), collection, age, count: 0, wasted, quickest, spell: None, first_asked: None }
@@ -99,7 +99,7 @@ impl Losses {
     }
 }
 
-impl Drop for Losses {
+impl Drop for Starvation {
     fn drop(&mut self) {
         self.give_back();
     }

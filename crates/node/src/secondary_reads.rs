@@ -1,4 +1,4 @@
-//! The pages that routers have asked of this member as a backup.
+//! The pages that routers have asked of this member as a secondary.
 //!
 //! Invariant: a page is read wholly from one store, which had the entry of the read's `ReadIndex` before it began.
 
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use waybill_protocol::{BackupPage, CommittedEntry, Instant, LinkId, LogIndex, NodeMessage, RequestId, Rule};
 use waybill_replica::Readable;
-use waybill_shard::BackupScan;
+use waybill_shard::SecondaryScan;
 
 const WAITING_MAX: usize = 256;
 const RUNNING_MAX: usize = 16;
@@ -17,7 +17,7 @@ const WAIT_MAX: Duration = Duration::from_millis(750);
 const UNSENT_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Default)]
-pub(crate) struct BackupReads {
+pub(crate) struct SecondaryReads {
     /// Oldest first.
     waiting: VecDeque<Waiting>,
     /// With how the store stood when each began.
@@ -27,13 +27,13 @@ pub(crate) struct BackupReads {
 }
 
 struct Waiting {
-    job: BackupScan,
+    job: SecondaryScan,
     entry: CommittedEntry,
     until: Instant,
 }
 
-impl BackupReads {
-    pub(crate) fn add(&mut self, now: Instant, job: BackupScan) {
+impl SecondaryReads {
+    pub(crate) fn add(&mut self, now: Instant, job: SecondaryScan) {
         match job.request.read_index.entry {
             Some(_) if self.waiting.len() >= WAITING_MAX => {
                 self.answer(job.link, job.requester.id, BackupPage::Unavailable)
@@ -64,7 +64,7 @@ impl BackupReads {
         }
     }
 
-    pub(crate) fn poll_job(&mut self, readable_at: impl Fn(CommittedEntry) -> Readable) -> Option<BackupScan> {
+    pub(crate) fn poll_job(&mut self, readable_at: impl Fn(CommittedEntry) -> Readable) -> Option<SecondaryScan> {
         let may_begin = |Waiting { job, entry, .. }: &Waiting| {
             self.running.len() < RUNNING_MAX
                 && !self.full_links.contains(&job.link)
