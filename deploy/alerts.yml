@@ -52,6 +52,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds writes that may have been acknowledged, and were given up"}
 
+      - alert: WaybillUniqueIndexBroken
+        expr: increase(waybill_broken_unique_indexes_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} found that a vouched disk has brought back duplicates under a unique index"}
+
       - alert: WaybillIncrementSkipped
         expr: waybill_increments_skipped_total > 0
         labels: {severity: page}

@@ -60,6 +60,7 @@ impl Router {
         self.0.routing.report(&mut stats);
         self.0.commit.report(&mut stats);
         self.0.transaction.report(&mut stats);
+        self.0.ddl.report(&mut stats);
         self.0.changes.report(&mut stats);
         self.0.read.report(&mut stats);
         self.0.write.report(&mut stats);

@@ -22,6 +22,8 @@ pub struct Stats {
     pub doubts_settled: u64,
     /// Chores, reviews of global indexes, and the balancer's rounds and jobs.
     pub background_failures: u64,
+    /// Unique indexes that span groups, in which this router found duplicates after a vouching.
+    pub broken_unique_indexes: u64,
     /// Entries of global indexes.
     pub entries_posted: u64,
     /// Reads that a global index kept from asking every group, and those that tried one in vain.

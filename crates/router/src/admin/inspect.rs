@@ -263,6 +263,12 @@ impl Operation {
         }
 
         found.keys.push((IndexSpec::primary().name().to_owned(), found.documents));
+        // Only a disk that was vouched for can have brought such a key back. Its value is not shown, since the user may not read it.
+        for index in route.spanning_indexes().iter().filter(|index| specs.contains(&index.spec)) {
+            if self.worker.operation(Scope::Plain).compare_keys(&route, index.id).await?.is_some() {
+                found.errors.push(format!("the unique index {} has duplicates", index.spec.name()));
+            }
+        }
         self.scope = Scope::Snapshot(Some(self.read_time));
         for (spec, (documents, keys)) in specs.iter().zip(expected) {
             let name = spec.name();

@@ -62,6 +62,7 @@ use crate::error::{Cause, Result};
 use crate::handle::{handle, own_state};
 use crate::operation::{Operation, Operations, perform};
 use crate::runtime::Chores;
+use crate::stats::{Counter, Stats};
 
 handle! {
     /// Changes to the catalog, and the moving of ranges.
@@ -77,6 +78,13 @@ pub(crate) struct Shared {
     reconciliations: Reconciliations,
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     copies_renewed_in: Mutex<Term>,
+    broken_unique_indexes: Counter,
+}
+
+impl Shared {
+    pub(crate) fn report(&self, stats: &mut Stats) {
+        stats.broken_unique_indexes = self.broken_unique_indexes.get();
+    }
 }
 
 #[derive(Default)]
@@ -93,7 +101,7 @@ enum Chore {
     AdoptRemoval,
     Reconcile(GroupId),
     BuildIndexes(CollectionId),
-    CompareKeys(CollectionId, IndexId),
+    CompareKeys(GroupId, CollectionId, IndexId),
     SettleProvisional(CollectionId),
     Shard(CollectionId),
     ReviewGlobalIndexes(CollectionId),

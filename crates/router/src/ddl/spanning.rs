@@ -5,16 +5,20 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::{Code, FilterCache, KeyPattern, trusted};
+use waybill_protocol::request::AwaitIndex;
 use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp, VersionGate};
 
 use super::{Chore, Ddl};
-use crate::error::{Cause, Fault};
+use crate::error::{Cause, Fault, is_outage};
 use crate::operation::{Operation, Scope};
 use crate::runtime::try_join_all;
+
+const COMPARE_AGAIN: Duration = Duration::from_secs(1);
 
 /// One group's keys, in order.
 struct Listing {
@@ -53,13 +57,28 @@ impl Ddl {
     }
 
     /// For a group that has been vouched for. Its old disk may have documents whose keys have been taken elsewhere since.
-    pub(super) fn report_duplicates_across_groups(&self, entry: &CollectionEntry, index: IndexId) {
+    pub(super) fn report_duplicates_across_groups(&self, group: GroupId, entry: &CollectionEntry, index: IndexId) {
         if !entry.is_spanning(index) {
             return;
         }
         let entry = entry.clone();
-        self.start_chore(Chore::CompareKeys(entry.id, index), async move |worker| {
-            if worker.find_duplicate(&entry, index, |now| now.spec_of(index).is_some()).await?.is_some() {
+        self.start_chore(Chore::CompareKeys(group, entry.id, index), async move |worker| {
+            let compare = async || {
+                // The group may be building the index again.
+                worker.call(group, AwaitIndex { collection: entry.id, index }, None).await?;
+                worker.find_duplicate(&entry, index, |now| now.spec_of(index).is_some()).await
+            };
+            let is_broken = loop {
+                match compare().await {
+                    Err(cause) if is_outage(cause.code) && worker.is_indexed(&entry, index).await => {
+                        worker.sleep(COMPARE_AGAIN).await;
+                    }
+                    Err(cause) if cause.code == Code::DuplicateKey => break true,
+                    found => break found?.is_some(),
+                }
+            };
+            if is_broken {
+                worker.process().broken_unique_indexes.increment();
                 let spec = entry.spec_of(index).unwrap_or_default();
                 tracing::error!(
                     namespace = entry.namespace,
@@ -69,6 +88,11 @@ impl Ddl {
             }
             Ok(())
         });
+    }
+
+    /// It errs towards yes.
+    async fn is_indexed(&self, entry: &CollectionEntry, index: IndexId) -> bool {
+        self.load_same(entry).await.map_or(true, |now| now.is_some_and(|now| now.entry().spec_of(index).is_some()))
     }
 
     /// It gives up once the collection's entry is no longer wanted.
@@ -81,7 +105,8 @@ impl Ddl {
         while entry.is_spanning(index)
             && let Some(route) = self.load_same(entry).await?.filter(|route| is_wanted(route.entry()))
         {
-            if let Some(found) = Fault::unless_moved(self.operation(Scope::Plain).compare_keys(&route, index).await)? {
+            let compared = self.operation(Scope::Plain).seal_and_compare_keys(&route, index).await;
+            if let Some(found) = Fault::unless_moved(compared)? {
                 return Ok(found);
             }
         }
@@ -90,10 +115,15 @@ impl Ddl {
 }
 
 impl Operation {
-    async fn compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
+    async fn seal_and_compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
         let floor = self.worker.tick();
         let seal = |&group| self.ask(route, group, SealIndex { collection: route.reference(group), index, floor });
         try_join_all(route.groups().iter().map(seal)).await?;
+        self.compare_keys(route, index).await
+    }
+
+    /// Gives the error that names a key which two groups have, if any two have had one since before this began.
+    pub(crate) async fn compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
         let since = self.worker.tick();
         let unread = |&group| Listing { group, keys: VecDeque::new(), resume: Some(Bytes::new()) };
         let mut listings: Vec<_> = route.groups().iter().map(unread).collect();

@@ -13,6 +13,7 @@ use waybill_router::*;
 use crate::changes::{die_at_every_step, on, put};
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
+use crate::vouching::forgetting;
 
 async fn create_index(operation: &mut Operation) -> Result<IndexesCreated> {
     operation.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "seal": 1 }, "name": "seal", "unique": true })]).await
@@ -223,4 +224,33 @@ fn no_index_spans_groups_until_an_upgrade_is_finalised() {
     assert_eq!(on(&mut cluster, 0, create_index).map(drop), Err(Code::CannotCreateIndex));
     assert_eq!(on(&mut cluster, 0, async |it| it.finalize_upgrade(NEWEST_FORMAT.into()).await), Ok(true));
     on(&mut cluster, 0, create_index).unwrap();
+}
+
+#[test]
+fn a_duplicate_that_a_vouched_disk_brings_back_is_reported_and_misleads_no_query() {
+    let mut cluster = with_index();
+    put(&mut cluster, 0, STOCK, sealed(0, 7)).unwrap();
+    let remove = |cluster: &mut Cluster| {
+        let write = WriteOp::Delete { query: query(rawdoc! { "site": 0, "seal": 7 }), multi: false, image: false };
+        assert_eq!(cluster.run(0, async |client| client.write(write).await).unwrap().matched, 1);
+    };
+    let errors =
+        |cluster: &mut Cluster| on(cluster, 1, async |it| it.validate(STOCK, false).await).unwrap().unwrap().errors;
+    forgetting(&mut cluster, GroupId(0), |cluster| {
+        remove(cluster);
+        put(cluster, 0, STOCK, sealed(1, 7)).unwrap();
+        assert_eq!(errors(cluster), [""; 0]);
+    });
+    // The index is used while its entries are made again, then with the new ones, and then with both documents in one group.
+    let steps: [fn(&mut Cluster); 3] = [|_| {}, |it| it.pass(5000), |it| move_site(it, 0, "g1")];
+    for step in steps {
+        step(&mut cluster);
+        assert_eq!(count(&mut cluster, 7), 2);
+        assert_eq!(put(&mut cluster, 0, STOCK, sealed(2, 7)), Err(Code::DuplicateKey));
+        assert_eq!(errors(&mut cluster), ["the unique index seal has duplicates"]);
+    }
+    assert!((0..3).any(|router| cluster.worker(router).router().stats().broken_unique_indexes > 0));
+    remove(&mut cluster);
+    assert_eq!((count(&mut cluster, 7), errors(&mut cluster)), (1, vec![]));
+    assert_eq!(put(&mut cluster, 0, STOCK, sealed(2, 7)), Err(Code::DuplicateKey));
 }

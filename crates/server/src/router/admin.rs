@@ -103,6 +103,11 @@ impl Admin {
                 super::gate::write_metrics(&self.router.gate_status(), &mut page);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
                 page.counter("background_failures", "Times that work for no client failed", stats.background_failures);
+                page.counter(
+                    "broken_unique_indexes",
+                    "Found to have duplicates after a vouching",
+                    stats.broken_unique_indexes,
+                );
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
