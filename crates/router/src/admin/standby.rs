@@ -79,13 +79,18 @@ impl Admin {
         };
         let record = |id| records.iter().map(|it| trusted(it)).find(|it| it.get_str("_id").is_ok_and(|it| it == id));
         let was_promoted = record(CHECKPOINT).is_some_and(|it| it.get_bool("promoted").unwrap_or(false));
-        // A cluster that has been emptied, and follows again, has its former records for a moment.
-        let checkpoint = record(CHECKPOINT).filter(|_| !was_promoted || mode.kind != ModeKind::Standby);
+        let checkpoint = record(CHECKPOINT).filter(|_| match mode.kind {
+            // A cluster that has been emptied, and follows again, has its former records for a moment.
+            ModeKind::Standby => !was_promoted,
+            ModeKind::Promoting => true,
+            // A catalog that was vouched for may have a checkpoint from long before the promotion.
+            ModeKind::Writable | ModeKind::Stopped => was_promoted,
+        });
         let state = match mode.kind {
             ModeKind::Standby if checkpoint.is_none() || record(COPY).is_some() => StandbyState::Copying,
             ModeKind::Standby => StandbyState::Following,
             ModeKind::Promoting => StandbyState::Promoting,
-            ModeKind::Writable if was_promoted => StandbyState::Promoted,
+            ModeKind::Writable if record(CHECKPOINT).is_some() => StandbyState::Promoted,
             ModeKind::Writable => StandbyState::None,
             ModeKind::Stopped => StandbyState::Stopped,
         };

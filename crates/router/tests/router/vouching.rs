@@ -3,7 +3,9 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, NEWEST_FORMAT, Request, Target, Timestamp, Transfer, encode};
+use waybill_protocol::{
+    Change, ClusterMode, GroupId, ModeKind, NEWEST_FORMAT, Request, Target, Timestamp, Transfer, encode,
+};
 use waybill_router::*;
 
 use crate::client::*;
@@ -705,5 +707,21 @@ fn a_removed_group_does_not_stay_listed_by_a_router_that_missed_its_removal() {
         cluster.run(2, groups).unwrap();
         cluster.pass(20_000);
         assert_eq!(cluster.run(2, groups).unwrap().len(), 1, "router {first} was first");
+    }
+}
+
+#[test]
+fn a_catalog_takes_the_mode_that_it_forgot_from_the_groups() {
+    let change = |cluster: &mut Cluster, serial: u64, kind| {
+        let to = ClusterMode { serial, kind };
+        cluster.run(0, async move |it| it.begin().await?.change_cluster_mode(serial - 1, to).await).unwrap();
+    };
+    for kinds in [[ModeKind::Standby, ModeKind::Writable].as_slice(), &[ModeKind::Stopped]] {
+        let (mut cluster, serial, kind) = (Cluster::new(2), kinds.len() as u64, kinds[kinds.len() - 1]);
+        kinds[..kinds.len() - 1].iter().for_each(|&earlier| change(&mut cluster, 1, earlier));
+        forgetting(&mut cluster, CATALOG, |cluster| change(cluster, serial, kind));
+        cluster.pass(500);
+        let mode = cluster.run(1, async |it| it.begin().await?.current_mode().await);
+        assert_eq!(mode.unwrap(), ClusterMode { serial, kind });
     }
 }

@@ -19,7 +19,7 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection::Counters;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::trusted;
-use waybill_protocol::{Collection, CollectionId, GroupId, Install, Term, Timestamp};
+use waybill_protocol::{Collection, CollectionId, GroupId, Install, Term, Timestamp, VersionGate};
 
 pub(super) use self::lost_arrivals::unless_range_lost;
 use super::{Chore, Ddl, HOLDINGS_PER_PAGE};
@@ -98,6 +98,10 @@ impl Ddl {
                 _ => self.reconcile_group(group).await?,
             }
             self.restore_version(group).await?;
+            // The catalog may have forgotten a promotion, or a stop, that the groups have carried out.
+            if group == GroupId::CATALOG && self.is_open(VersionGate::STANDBYS).await? {
+                self.spread_mode().await?;
+            }
             let zoned = if group == GroupId::CATALOG { self.groups_that_remain().await? } else { vec![group] };
             for group in zoned {
                 self.exchange_key_zones(group).await?;
