@@ -19,7 +19,7 @@ from bson import Int64
 from harness import Cluster, eventually, fails, shard, status, transaction_id
 from pymongo import MongoClient
 from pymongo.errors import PyMongoError
-from tools import awkward_documents, contents, definition, finish, started, wait_for, waybill
+from tools import awkward_documents, contents, definition, finish, relay, started, wait_for, waybill
 
 from drills.launcher import paused
 
@@ -533,3 +533,42 @@ def test_an_old_source_that_follows_in_its_turn_gives_up_its_users(flag):
             with fails(LOGIN_FAILED):
                 count_as(user, "old")
         assert [role["role"] for role in near.admin.command("rolesInfo", 1)["roles"]] == ["follows"]
+
+
+def test_a_follower_that_dies_as_an_emptied_source_becomes_a_standby_leaves_it_no_old_users():
+    with (
+        mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD),
+        Cluster.running(1, settings={"auth": "true"}) as old,
+        Cluster.running(1, settings={"auth": "true"}) as new,
+        MongoClient(old.uri, username="admin", password=PASSWORD) as far,
+        MongoClient(f"mongodb://127.0.0.1:{old.ports[0]}", username="admin", password=PASSWORD) as router,
+    ):
+        far.admin.command("createUser", "eve", pwd="old", roles=["readAnyDatabase"])
+        far.admin.command("changeClusterMode", "stopped", **{"from": Int64(0), "serial": Int64(1)})
+        follow = ["standby", "follow", "--from", new.uri.replace("//", "//admin@"), "--to", f"mongodb://admin@127.0.0.1:{old.ports[0]}"]
+        router.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data={"failCommands": ["listDatabases"], "errorCode": 2})
+        waybill(*follow, password=PASSWORD, succeeds=False)
+        assert far.admin.command("standbyStatus")["state"] == "copying"
+        with started(*follow, password=PASSWORD) as follower:
+            wait_for(follower, "the standby has reached")
+        assert [user["user"] for user in far.admin.command("usersInfo", 1)["users"]] == ["admin"]
+
+
+def test_a_promotion_just_as_a_pipeline_begins_its_output_leaves_no_temporary_collection():
+    has_created = threading.Event()
+
+    def withholds(name: str, command: dict, _frame: bytes) -> bool:
+        if has_created.is_set():
+            return True
+        if name == "create" and command[name].startswith("tmp.agg_out."):
+            has_created.set()
+        return False
+
+    with Pair.running(1, 1) as pair, relay(pair.standby, withholds) as relayed:
+        open_accounts(pair.near)
+        with started("standby", "follow", "--from", pair.source.uri, "--to", relayed) as follower:
+            wait_for(follower, "the standby has reached")
+            pair.near.bank.accounts.aggregate([{"$out": "report"}])
+            eventually(lambda: len(pair.far.bank.list_collection_names()) == 2, "the standby has the temporary collection")
+            pair.promote("--without-source")
+        assert pair.far.bank.list_collection_names() == ["accounts"]

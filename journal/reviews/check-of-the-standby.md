@@ -14,9 +14,9 @@ It read [the design](../decisions/a-standby-cluster.md) and its code, and then r
 | With the manual's roles, the old source could not follow, and could no longer be given the role that it lacked | The manual is fixed, and was followed again |
 | Sharding a collection that was being updated cost a whole copy of the cluster, in each of three runs | Fixed, and checked again |
 | [A second standby is emptied with its stopped source](../../tests/bugs/backups/second_standby_is_emptied_with_its_stopped_source.py), and raises no alert | Fixed after this check: the follower exits, and keeps its copy |
-| [A promoted cluster with an old catalog refuses new collections](../../tests/bugs/backups/promoted_cluster_with_an_old_catalog_refuses_new_collections.py) | Open |
+| [A promoted cluster with an old catalog refuses new collections](../../tests/bugs/backups/promoted_cluster_with_an_old_catalog_refuses_new_collections.py) | Fixed after this check |
 | With one of the standby's routers paused, `promote` took 10.0 s in two of eight runs | Open, with no script. It was not traced |
-| A promotion just as a `$out` began left an empty `tmp.agg_out` collection, in three of twelve runs | Open, with no script |
+| A promotion just as a `$out` began left an empty `tmp.agg_out` collection, in three of twelve runs | [Fixed](../bugs/backups/bug-promotion_leaves_a_temporary_collection.md) after this check |
 
 ## What it ran
 

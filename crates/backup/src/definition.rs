@@ -391,6 +391,11 @@ impl Definition {
     }
 }
 
+/// Whether Waybill gives such a name to the collection in which a `$out` gathers its results.
+pub(crate) fn is_named_by_out(name: &str) -> bool {
+    name.strip_prefix(OUT_STAGING).is_some_and(|id| bson::oid::ObjectId::parse_str(id).is_ok())
+}
+
 pub(crate) fn count_in(reply: &RawDocument, field: &str) -> Result<u64> {
     Ok(reply.get_i64(field).or(reply.get_i32(field).map(i64::from))?.try_into()?)
 }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use bson::oid::ObjectId;
 use bson::{RawDocument, RawDocumentBuf, Timestamp};
 use waybill_document::{Cap, IndexSpec, field};
 
@@ -16,7 +15,7 @@ use super::layout::{Archive, Segment, show_second};
 use super::moment::RestorePoint;
 use crate::backup::snapshot::{Listed, Listing};
 use crate::client::documents;
-use crate::definition::{OUT_STAGING, without};
+use crate::definition::{is_named_by_out, without};
 use crate::feed::place_of;
 
 /// A capped collection and a time series make these for themselves.
@@ -165,11 +164,6 @@ impl Catalog<'_> {
         self.entries.insert(name, listed);
         Ok(())
     }
-}
-
-/// All that tells such a collection in the events of format 30.
-fn is_named_by_out(name: &str) -> bool {
-    name.strip_prefix(OUT_STAGING).is_some_and(|id| ObjectId::parse_str(id).is_ok())
 }
 
 fn name_in(event: &RawDocument, place: &str) -> Option<Name> {

@@ -148,13 +148,13 @@ impl FollowArgs {
             "this cluster is the standby of another source, and nothing was changed"
         );
         ensure!(of_source.kind()? == ModeKind::Writable, SourceLeft);
+        let mut has_served = status.has_served();
         // A source that was lost, and has come back, does not know that its standby took over.
-        let mut has_served = ["stopped", "promoted"].contains(&status.state.as_str());
         if resumed.is_none() && !has_served && of_source.state == "promoted" {
             has_served = read_record::<Source>(from, SOURCE)?.is_some_and(|earlier| earlier.cluster == own_cluster);
         }
 
-        let change = ModeChange::new(ModeKind::Standby, status.serial);
+        let change = ModeChange::to_standby(has_served && resumed.is_none(), status.serial);
         change.make(client).context("nothing was changed")?;
         let mut standby = Standby::join(to, 0, change.serial)?;
         let mut source = match resumed {

@@ -24,7 +24,7 @@ use super::target::{ModeChange, Standby, Status, count_damage, read_record, read
 use super::{add_time, show_time};
 use crate::backup::snapshot::{cluster_id, pick_time};
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, may_pass};
-use crate::definition::Definition;
+use crate::definition::{Definition, is_named_by_out, list_databases, list_names};
 use crate::feed::FeedList;
 
 /// For a source to answer at all; and then for all its groups to stop. It outlasts an election there, and leaves time to open within 10 s.
@@ -144,6 +144,9 @@ impl PromoteArgs {
             checkpoint = install(standby, source, checkpoint)?;
         }
         if !checkpoint.promoted {
+            if checkpoint.defining.is_some() {
+                drop_unrecorded_outputs(&mut standby.client, &checkpoint)?;
+            }
             let mut applier = Applier::new(standby, source, checkpoint)?;
             applier.seal(is_drained)?;
             checkpoint = applier.checkpoint().clone();
@@ -267,6 +270,21 @@ fn release_changes(from: Deployment, consumer: String) {
         sender.send(Client::new(&from, 0).and_then(|mut it| it.run(ADMIN, &rawdoc! {"releaseChanges": consumer})))
     });
     _ = released.recv_timeout(DIAL_PATIENCE);
+}
+
+/// The follower may have made the collection of a `$out`, and been fenced before it recorded that. Once the standby is open, such a
+/// collection could be one of its own.
+fn drop_unrecorded_outputs(client: &mut Client, checkpoint: &Checkpoint) -> Result<()> {
+    let recorded: Vec<Followed> = read_records(client, &Followed::prefix(&checkpoint.copy))?;
+    for database in list_databases(client)? {
+        for name in list_names(client, &database)?.into_iter().filter(|name| is_named_by_out(name)) {
+            let namespace = format!("{database}.{name}");
+            if recorded.iter().all(|it| it.ns != namespace) {
+                Definition::named(&namespace).drop(client)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Drops what nobody will finish: a new copy, and the results that a `$out` was gathering.

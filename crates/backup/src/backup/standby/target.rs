@@ -67,6 +67,11 @@ impl Status {
         self.serial & MARK_BITS == mark_of(standby)
     }
 
+    /// Whether applications have used the cluster, as far as it knows. That holds for a standby only until its first records are stored.
+    pub(super) fn has_served(&self) -> bool {
+        ["stopped", "promoted"].contains(&self.state.as_str()) || self.is_standby() && self.serial & HAS_SERVED != 0
+    }
+
     pub(super) fn is_standby(&self) -> bool {
         matches!(self.kind(), Ok(ModeKind::Standby | ModeKind::Promoting))
     }
@@ -81,9 +86,15 @@ impl ModeChange {
     /// Its serial is the date, so that it is above any that a vouched catalog has forgotten, and partly random, so that no rival's is the same.
     pub(super) fn new(kind: ModeKind, from: i64) -> Self {
         let [high, low, ..] = Uuid::new().bytes();
-        let serial =
-            from.max(DateTime::now().timestamp_millis() << 16) + 1 + i64::from(u16::from_be_bytes([high, low]));
-        Self { kind, from, serial }
+        let serial = from.max(DateTime::now().timestamp_millis() << 16) + i64::from(u16::from_be_bytes([high, low]));
+        Self { kind, from, serial: (serial | HAS_SERVED) + 1 }
+    }
+
+    /// The change ends the state which shows that the cluster `has_served`. So the serial says it, in case the follower dies before
+    /// it has stored its records.
+    pub(super) fn to_standby(has_served: bool, from: i64) -> Self {
+        let change = Self::new(ModeKind::Standby, from);
+        Self { serial: change.serial | if has_served { HAS_SERVED } else { 0 }, ..change }
     }
 
     /// For stopping a source. The serial ends with a mark of the standby, by which a promotion that is run again knows its own stop.
@@ -97,6 +108,8 @@ impl ModeChange {
     }
 }
 
+/// A bit of a standby's serial.
+const HAS_SERVED: i64 = 1;
 const MARK_BITS: i64 = (1 << 24) - 1;
 
 fn mark_of(standby: &str) -> i64 {
