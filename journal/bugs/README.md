@@ -156,11 +156,15 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`secondary` finds no server with `replica_set`](backups/bug-report_on_a_backup_finds_no_server_with_replica_set.md) | 2027-01-09 | fixed |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
 | [A failed `import --drop` empties MongoDB's time series if its options differ](backups/bug-failed_import_drop_empties_a_time_series_with_other_options.md) | 2027-01-10 | fixed |
+| [A follower that died at its start left an emptied source its old users](backups/bug-killed_follower_leaves_an_emptied_source_its_old_users.md) | 2027-01-10 | fixed |
 | [A global index made an export fail in MongoDB](backups/bug-global_index_makes_an_export_fail_in_mongodb.md) | 2027-01-10 | fixed |
 | [A killed restore left an encrypted archive in the clear](backups/bug-killed_restore_leaves_an_encrypted_archive_in_the_clear.md) | 2027-01-10 | fixed |
 | [A lost group's restore brought back deletions that had left the history](backups/bug-lost_group_restore_brings_back_deletions_that_left_the_history.md) | 2027-01-10 | fixed |
 | [A lost group's restore doubled a key that was taken as it inserted](backups/bug-lost_group_restore_doubles_a_key_that_is_taken_as_it_inserts.md) | 2027-01-10 | fixed |
 | [A lost group's restore doubled a prepared unique key](backups/bug-lost_group_restore_doubles_a_prepared_unique_key.md) | 2027-01-10 | fixed |
+| [A promoted cluster with an old catalog refused new collections](backups/bug-promoted_cluster_with_an_old_catalog_refuses_new_collections.md) | 2027-01-10 | fixed |
+| [A promotion could not tell a stopped source's drops apart](backups/bug-interrupted_promotion_drains_the_emptying_of_its_source.md) | 2027-01-10 | fixed |
+| [A promotion just as a `$out` began left a temporary collection](backups/bug-promotion_leaves_a_temporary_collection.md) | 2027-01-10 | fixed |
 | [A restored number runs again, for a user whom format 20 had dropped](backups/bug-dropped_users_restored_number_runs_again.md) | 2027-01-10 | fixed |
 | [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
 | [An import doubled a key that its target guards](backups/bug-import_doubles_a_key_that_its_target_guards.md) | 2027-01-10 | fixed |
@@ -278,6 +282,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`validate` called a sound capped collection invalid](indexes/bug-validate_calls_a_sound_capped_collection_invalid.md) | 2027-01-09 | fixed |
 | [A TTL index named like a conversion never expired](indexes/bug-ttl_index_named_like_a_conversion_never_expires.md) | 2027-01-10 | fixed |
 | [A capped collection's index ordered ties by `_id`](indexes/bug-capped_collections_index_orders_ties_by_id.md) | 2027-01-10 | fixed |
+| [A duplicate that a vouched disk brought back was only logged](indexes/bug-vouched_duplicate_is_only_logged.md) | 2027-01-10 | fixed |
 | [A global index on `_id` said ok and did nothing](indexes/bug-global_index_on_id_says_ok_and_does_nothing.md) | 2027-01-10 | fixed |
 | [A partial index of 0.3.0 missed places after the upgrade](indexes/bug-partial_index_of_the_last_release_misses_places_after_the_upgrade.md) | 2027-01-10 | fixed |
 | [A text index of 0.3.0 went on missing words](indexes/bug-text_index_of_an_earlier_release_misses_words.md) | 2027-01-10 | fixed |

@@ -1,4 +1,4 @@
-"""A source has two standbys, hands over to one, and is emptied. The other keeps its copy. When that one is promoted, it drains the drops from the
+"""A source has two standbys, hands over to one, and is emptied. The other keeps its copy, which is a little behind. When that one is promoted, it drains the drops from the
 stopped source, is left empty, and says that nothing was lost.
 
 Promise broken: docs/operate/standby.md's, that the other standbys keep what they have.
@@ -18,13 +18,16 @@ def finding() -> tuple[bool, str]:
                 require(lambda: far.admin.command("standbyStatus")["state"] == "following", "the first copy", 120)
             finally:
                 follower.kill()
+        near.bank.accounts.update_one({"_id": 1}, {"$set": {"balance": 5}})
+        near.bank.accounts.insert_one({"_id": 2})
+        expected = list(near.bank.accounts.find(sort=[("_id", 1)]))
         # This is what the other standby's promotion sends.
         near.admin.command({"changeClusterMode": "stopped", "from": 0, "serial": 1})
         near.drop_database("bank")
         promote = [BINARY, "standby", "promote", "--uri", standby.uri]
         said = subprocess.run(promote, capture_output=True, text=True, check=True, timeout=120).stdout
-        is_emptied = not far.bank.accounts.find_one()
-    return is_emptied or "Nothing was lost" in said, f"it {'is empty' if is_emptied else 'has its copy'}, and said {said!r}"
+        held = list(far.bank.accounts.find(sort=[("_id", 1)]))
+    return held != expected, f"it has {held} of {expected}, and said {said!r}"
 
 
 run(finding)

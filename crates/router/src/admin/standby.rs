@@ -1,7 +1,7 @@
 //! Changing the cluster's mode, and the *records* in which a standby's follower keeps all that it must not forget.
 //!
 //! Invariant: a record changes only in the follower's transaction, so the checkpoint is never ahead of the documents or behind them.
-//! Routers read three of them, for the status. Only `waybill standby` knows the rest.
+//! Routers read a few of them, for the status. Only `waybill standby` knows the rest.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const PREFIX: &str = "standby.";
 const CHECKPOINT: &str = "standby.checkpoint";
 const COPY: &str = "standby.copy";
 const SOURCE: &str = "standby.source";
+/// Routers keep this one themselves, in a source that has been stopped.
+const EMPTYING: &str = "standby.emptying";
 const PAGE_RECORDS: u64 = 256;
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -51,6 +53,8 @@ pub struct StandbyStatus {
     pub lag: Option<Duration>,
     /// The source's hosts.
     pub source: Option<String>,
+    /// Of a stopped source that is being emptied: the drops up to this time were its applications', and no later one was.
+    pub emptied_after: Option<bson::Timestamp>,
 }
 
 impl StandbyState {
@@ -73,11 +77,16 @@ impl Admin {
 
     async fn read_standby_status(&self) -> Result<StandbyStatus, Cause> {
         let mode = self.cluster_mode().await?;
+        let emptying = emptying_id(mode);
         let records = match mode.serial {
             0 => Vec::new(),
-            _ => self.read_catalog(Settings, rawdoc! { "_id": { "$in": [CHECKPOINT, COPY, SOURCE] } }).await?,
+            _ => {
+                self.read_catalog(Settings, rawdoc! { "_id": { "$in": [CHECKPOINT, COPY, SOURCE, emptying.as_str()] } })
+                    .await?
+            }
         };
-        let record = |id| records.iter().map(|it| trusted(it)).find(|it| it.get_str("_id").is_ok_and(|it| it == id));
+        let record =
+            |id: &str| records.iter().map(|it| trusted(it)).find(|it| it.get_str("_id").is_ok_and(|it| it == id));
         let was_promoted = record(CHECKPOINT).is_some_and(|it| it.get_bool("promoted").unwrap_or(false));
         let checkpoint = record(CHECKPOINT).filter(|_| match mode.kind {
             // A cluster that has been emptied, and follows again, has its former records for a moment.
@@ -99,7 +108,8 @@ impl Admin {
         let reached = checkpoint.filter(|_| mode.is_standby()).and_then(|it| it.get_datetime("reached").ok());
         let lag = reached.map(|date| self.date().saturating_duration_since(date));
         let source = record(SOURCE).and_then(|it| it.get_str("hosts").ok()).map(str::to_owned);
-        Ok(StandbyStatus { mode, state, consistent, lag, source })
+        let emptied_after = record(&emptying).and_then(|it| it.get_timestamp("after").ok());
+        Ok(StandbyStatus { mode, state, consistent, lag, source, emptied_after })
     }
 
     /// What stands against changing from one kind of mode to another.
@@ -132,6 +142,20 @@ impl Operation {
 
     pub async fn current_mode(&mut self) -> Result<ClusterMode> {
         perform!(self, self.worker.cluster_mode())
+    }
+
+    /// Comes before each drop that a stopped source takes. The first stores the time, by which a standby that has yet to drain the source
+    /// tells these drops from its applications'.
+    pub async fn note_emptying(&mut self, stopped: ClusterMode) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let time = self.worker.tick();
+            let after = bson::Timestamp { time: time.seconds(), increment: time.increment() };
+            self.worker
+                .insert_in_catalog(Settings, rawdoc! { "_id": emptying_id(stopped), "after": after })
+                .await
+                .map(drop)
+        })
     }
 
     /// Changes the mode from the one with the serial `from`, and returns once every group has the new one. It may be repeated.
@@ -225,6 +249,11 @@ pub(super) fn upsert(filter: RawDocumentBuf, replacement: RawDocumentBuf) -> Cha
         *image = None;
     }
     change
+}
+
+/// A cluster may be stopped more than once in its life.
+fn emptying_id(stopped: ClusterMode) -> String {
+    format!("{EMPTYING}.{}", stopped.serial)
 }
 
 fn checked(id: &str) -> Result<&str, Cause> {

@@ -34,7 +34,10 @@ pub(crate) async fn define(
         return handler(call, operation).await;
     }
     // This is how a cluster that has handed over is emptied, to follow its successor.
-    if call.name == "dropDatabase" && operation.current_mode().await?.kind == ModeKind::Stopped {
+    if call.name == "dropDatabase"
+        && let mode @ ClusterMode { kind: ModeKind::Stopped, .. } = operation.current_mode().await?
+    {
+        operation.note_emptying(mode).await?;
         return handler(call, operation).await;
     }
     operation.write_as(Writer::Client);
@@ -47,8 +50,8 @@ pub(crate) async fn define(
 }
 
 /// `{standbyStatus: 1}` gives the cluster's `state`: `copying`, `following`, `promoting` or `promoted`; `stopped` if it has handed over to
-/// its standby; or `none`. A standby that holds a copy adds its `consistentTime`, `consistentDate` and `lagSeconds`. With `damage`, it also counts
-/// the groups that have been lost or vouched for.
+/// its standby; or `none`. A standby that holds a copy adds its `consistentTime`, `consistentDate` and `lagSeconds`. A stopped source that has
+/// begun to be emptied adds `emptiedAfter`. With `damage`, it also counts the groups that have been lost or vouched for.
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let counts_damage = call.arguments.flag("damage")?;
     call.finish_arguments()?;
@@ -60,6 +63,7 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     status.lag.into_iter().for_each(|lag| _ = call.reply.double("lagSeconds", lag.as_secs_f64()));
     status.source.into_iter().for_each(|hosts| _ = call.reply.string("source", &hosts));
+    status.emptied_after.into_iter().for_each(|time| _ = call.reply.fields(&rawdoc! { "emptiedAfter": time }));
     if counts_damage {
         call.reply.long("damage", operation.count_damage().await?.cast_signed());
     }

@@ -13,6 +13,7 @@ use data_encoding::HEXLOWER;
 use waybill_client::Deployment;
 use waybill_document::Code;
 
+use super::follow::SourceLeft;
 use super::install::drop_parts;
 use super::outcomes::store_listed;
 use super::reader::{NOT_FINALISED, pick_dated_time};
@@ -20,7 +21,7 @@ use super::records::{
     Bookmarks, CHECKPOINT, COPY, Checkpoint, CopiedView, CopyUnderWay, Damage, Followed, Position, Source, of_copy,
     record,
 };
-use super::target::{Changes, Standby, count_damage, list_records};
+use super::target::{Changes, Standby, Status, count_damage, list_records};
 use super::users::apply_users;
 use crate::backup::archive::{CATALOG, Outline, id_of};
 use crate::backup::loading::insert;
@@ -135,6 +136,8 @@ impl Copier<'_> {
         self.load(client, copy, position.time, listing)?;
         let now = Damage { source: count_damage(client)?, standby: count_damage(&mut self.standby.client)? };
         ensure!(now == damage, "a group was lost, or vouched for, during the copy");
+        let status = Status::fetch(client)?;
+        ensure!(!status.is_standby() && !status.was_emptied_by(position.time), SourceLeft);
         apply_users(self.standby, self.source, &listing.users_and_roles)?;
         let checkpoint = Checkpoint {
             step: self.earlier.map_or(0, |earlier| earlier.step + 1),

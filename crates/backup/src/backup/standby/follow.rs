@@ -87,8 +87,8 @@ pub(super) struct Follower<'a> {
     pub(super) source: &'a Source,
     pub(super) pace: Pace,
     pub(super) accepts_source_loss: bool,
-    /// It was stopped for this very standby's promotion, so all its changes are wanted.
-    pub(super) has_stopped_source: bool,
+    /// The serial of the source's mode, if that has been stopped and is to be drained.
+    pub(super) stop_serial: Option<i64>,
     /// `Promoting` if it is to drain a source that has been stopped, and then return.
     pub(super) kind: ModeKind,
     /// Of the mode that it has set.
@@ -111,17 +111,8 @@ impl FollowArgs {
         let (source, serial) = self.take_over(&mut Client::new(&from, 0)?, &to)?;
         eprintln!("The standby follows {}, as the consumer {}", source.hosts, source.consumer());
         let (pace, accepts_source_loss, kind) = (self.pace, self.accept_source_loss, ModeKind::Standby);
-        Follower {
-            from: &from,
-            to: &to,
-            source: &source,
-            pace,
-            accepts_source_loss,
-            has_stopped_source: false,
-            kind,
-            serial,
-        }
-        .run()
+        Follower { from: &from, to: &to, source: &source, pace, accepts_source_loss, stop_serial: None, kind, serial }
+            .run()
     }
 
     /// Gives the serial of the mode that it sets.
@@ -265,7 +256,7 @@ impl Follower<'_> {
         let checkpoint = match held {
             Some(held) if !*needs_copy && unfinished.is_none() && held.damage.standby == damage.standby => held,
             earlier => {
-                self.check_source_serves(client)?;
+                ensure!(!self.check_source(client)?.is_being_emptied(), SourceLeft);
                 ensure!(
                     earlier.as_ref().is_none_or(|it| it.damage.source == damage.source) || self.accepts_source_loss,
                     Fatal(
@@ -289,7 +280,7 @@ impl Follower<'_> {
         let (mut reported, mut has_reached) = ((Instant::now(), 0), false);
         let source = &mut Client::new(self.from, 0)?;
         loop {
-            let step = match steps.next(SOURCE_PATIENCE) {
+            let mut step = match steps.next(SOURCE_PATIENCE) {
                 Err(error) if error.is::<SourceSilent>() && self.kind == ModeKind::Standby => {
                     eprintln!("warning: the standby is falling behind: {error}");
                     applier.merge_outcomes()?;
@@ -301,9 +292,7 @@ impl Follower<'_> {
                 step => step?,
             };
             let ends_round = matches!(&step, Step::Changes(stretch) if stretch.end.is_some());
-            if matches!(&step, Step::Changes(stretch) if stretch.events.iter().any(Event::is_drop)) {
-                self.check_source_serves(source)?;
-            }
+            self.leave_out_emptying(source, &mut step)?;
             applier.apply(step)?;
             let Checkpoint { position, reached, damage, .. } = applier.checkpoint().clone();
             steps.note_applied(position.time);
@@ -321,16 +310,31 @@ impl Follower<'_> {
                 let is_whole = count_damage(&mut applier.standby().client)? == damage.standby;
                 ensure!(is_whole, NeedsCopy("the standby has lost a group, or had an old disk vouched for"));
                 if self.kind == ModeKind::Standby {
-                    self.check_source_serves(source)?;
+                    self.check_source(source)?;
                 }
             }
         }
     }
 
-    /// A stopped source takes only drops, which empty it for another use. They must not reach a standby that was not promoted in time.
-    fn check_source_serves(&self, source: &mut Client) -> Result<()> {
-        ensure!(self.has_stopped_source || self.source.is_served_by(&Status::fetch(source)?)?, SourceLeft);
+    /// A stopped source takes only drops, which empty it so that it can follow another. Neither those nor what it is then given may
+    /// reach a standby that was not promoted in time.
+    fn leave_out_emptying(&self, source: &mut Client, step: &mut Step) -> Result<()> {
+        match step {
+            Step::Changes(stretch) if stretch.events.iter().any(Event::is_definition) => {
+                let status = self.check_source(source)?;
+                stretch.events.retain(|event| !(event.is_drop() && status.was_emptied_by(event.time)));
+            }
+            Step::Users(_) => _ = self.check_source(source)?,
+            Step::Changes(_) | Step::Outcomes(_) => {}
+        }
         Ok(())
+    }
+
+    /// Gives its status, unless its mode has changed since the standby began to follow it, or to drain it.
+    fn check_source(&self, source: &mut Client) -> Result<Status> {
+        let status = Status::fetch(source)?;
+        ensure!(self.stop_serial == Some(status.serial) || self.source.is_served_by(&status)?, SourceLeft);
+        Ok(status)
     }
 }
 

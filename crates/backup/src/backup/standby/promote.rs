@@ -59,8 +59,8 @@ pub struct PromoteArgs {
 /// How far the thread that stops the source has come.
 enum Stopping {
     Answered,
-    /// With whether that was for this standby.
-    Stopped(Deployment, bool),
+    /// With the serial of its mode.
+    Stopped(Deployment, i64),
     /// It is as good as gone, for this reason.
     Unavailable(anyhow::Error),
 }
@@ -114,7 +114,7 @@ impl PromoteArgs {
         }
         let mut serial = fence_follower(client)?;
         let mut is_drained = false;
-        if let Some((from, has_stopped_source)) = &stopped {
+        if let Some((from, stop_serial)) = &stopped {
             eprintln!("The source's writes have been stopped for good. Draining");
             let (pace, kind) = (Pace::DEFAULT, ModeKind::Promoting);
             let mut follower = Follower {
@@ -123,7 +123,7 @@ impl PromoteArgs {
                 source,
                 pace,
                 accepts_source_loss: false,
-                has_stopped_source: *has_stopped_source,
+                stop_serial: Some(*stop_serial),
                 kind,
                 serial,
             };
@@ -162,7 +162,7 @@ impl PromoteArgs {
     }
 
     /// Nothing if it cannot be reached. It fails if the source is there, and would go on taking writes.
-    fn stop_source(&self, source: &Source, seen: &Checkpoint, can_drain: bool) -> Result<Option<(Deployment, bool)>> {
+    fn stop_source(&self, source: &Source, seen: &Checkpoint, can_drain: bool) -> Result<Option<(Deployment, i64)>> {
         let (sender, news) = mpsc::channel();
         let (uri, source, position) =
             (self.from.clone().unwrap_or(source.uri.clone()), source.clone(), seen.position.clone());
@@ -177,7 +177,7 @@ impl PromoteArgs {
             let Some((patience, silence)) = waits.next() else { bail!("the source has answered twice") };
             match news.recv_timeout(if self.planned { PLANNED_PATIENCE } else { patience }) {
                 Ok(Ok(Stopping::Answered)) => {}
-                Ok(Ok(Stopping::Stopped(from, by_this))) => return Ok(Some((from, by_this))),
+                Ok(Ok(Stopping::Stopped(from, serial))) => return Ok(Some((from, serial))),
                 Ok(Ok(Stopping::Unavailable(cause))) => break cause,
                 Ok(Err(error)) => {
                     return Err(error.context(format!("the source is up, but was not stopped ({WITHOUT_SOURCE})")));
@@ -228,7 +228,7 @@ fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl 
     }
     let status = Status::fetch(client)?;
     if status.kind()? == ModeKind::Stopped {
-        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, status.was_stopped_for(&source.standby)));
+        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, status.serial));
     } else if !source.is_served_by(&status)? {
         return Ok(Stopping::Unavailable(SourceLeft.into()));
     }
@@ -239,9 +239,10 @@ fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl 
         Err(error) if code_of(&error) == Some(HISTORY_LOST) => return Err(error.context(behind)),
         listed => _ = listed?,
     }
-    match ModeChange::stop_for(&source.standby, status.serial).make(client) {
+    let change = ModeChange::new(ModeKind::Stopped, status.serial);
+    match change.make(client) {
         Err(error) if may_pass(code_of(&error)) => Ok(Stopping::Unavailable(error)),
-        outcome => outcome.map(|()| Stopping::Stopped(from, true)),
+        outcome => outcome.map(|()| Stopping::Stopped(from, change.serial)),
     }
 }
 

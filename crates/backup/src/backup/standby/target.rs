@@ -27,6 +27,7 @@ pub(super) struct Status {
     pub(super) consistent_date: Option<DateTime>,
     pub(super) lag_seconds: Option<f64>,
     pub(super) source: Option<String>,
+    emptied_after: Option<Timestamp>,
 }
 
 /// One change of a cluster's mode. It may be sent any number of times.
@@ -62,9 +63,13 @@ impl Status {
         ModeKind::named(&self.mode).context("a malformed reply")
     }
 
-    /// Of a source that has been stopped.
-    pub(super) fn was_stopped_for(&self, standby: &str) -> bool {
-        self.serial & MARK_BITS == mark_of(standby)
+    /// Whether a source had begun to be emptied by that time. Only a status that was fetched after that time can tell.
+    pub(super) fn was_emptied_by(&self, time: Timestamp) -> bool {
+        self.emptied_after.is_some_and(|after| after < time)
+    }
+
+    pub(super) fn is_being_emptied(&self) -> bool {
+        self.emptied_after.is_some()
     }
 
     /// Whether applications have used the cluster, as far as it knows. That holds for a standby only until its first records are stored.
@@ -97,12 +102,6 @@ impl ModeChange {
         Self { serial: change.serial | if has_served { HAS_SERVED } else { 0 }, ..change }
     }
 
-    /// For stopping a source. The serial ends with a mark of the standby, by which a promotion that is run again knows its own stop.
-    pub(super) fn stop_for(standby: &str, from: i64) -> Self {
-        let change = Self::new(ModeKind::Stopped, from);
-        Self { serial: (change.serial | MARK_BITS) + 1 + mark_of(standby), ..change }
-    }
-
     pub(super) fn make(&self, client: &mut Client) -> Result<()> {
         send_mode(client, self.kind, self.from, self.serial)
     }
@@ -110,11 +109,6 @@ impl ModeChange {
 
 /// A bit of a standby's serial.
 const HAS_SERVED: i64 = 1;
-const MARK_BITS: i64 = (1 << 24) - 1;
-
-fn mark_of(standby: &str) -> i64 {
-    i64::from(crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(standby.as_bytes())) & MARK_BITS
-}
 
 /// Returns once every group has the mode that the catalog has. Whoever set it may have died before that.
 pub(super) fn spread_mode(client: &mut Client, status: &Status) -> Result<()> {
