@@ -18,7 +18,8 @@ The load was three clients' transfers, each with a record. Every acknowledged re
 | Key zones, through PyMongo and MongoDB's shell | The zone's keys began in the zone, and a move out of it was refused |
 | A standby with logins, a planned switch, and going back | All 564 transfers arrived, and came back |
 | Two lost disks, and a vouching for an old image: `RangeLost`, error 276, and writes that were given up | Each repair worked as written |
-| A vouching for an old catalog; a machine with a new name | Worked, but for the users, below |
+| A lost group, restored from an archive; a lost catalog, restored from a backup | All 737 transfers came back, and all 100 documents |
+| A vouching for an old catalog; a machine with a new name | Worked, except that a dropped user came back |
 
 ## What stopped or puzzled it
 
@@ -45,4 +46,4 @@ Both manuals named only two causes of `OutcomeUnknown` in the guarantees, while 
 
 ## What was not tried
 
-Real machines, `ssh`, systemd, Kubernetes and the packages; an upgrade across machines or with a full stop; the loss of a whole group, of the catalog or of a standby's source; "Old machines have elected"; archives; and `migrate`. The old pages on monitoring and slow queries were not compared.
+Real machines, `ssh`, systemd, Kubernetes and the packages; an upgrade across machines or with a full stop; the loss of a standby's source; "Old machines have elected"; S3; and `migrate`.
