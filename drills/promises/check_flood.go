@@ -53,18 +53,20 @@ func checkFlood(ops []*Op, f *Findings) {
 // A router lets a command wait for this long, which is longer than the calm between two waves.
 const lineLimit = 10 * time.Second
 
-// drained gives the time from which a group no longer counts as filled by the waves before this one.
-func drained(ops []*Op, group string, wave *Op) (at time.Duration) {
+// draining gives the times at which a group took the writes that the waves before this one had left in its line.
+// A probe may wait in that line, but only while it moves.
+func draining(ops []*Op, group string, wave *Op) (times []time.Duration) {
 	for _, earlier := range filter(ops, func(op *Op) bool {
 		return op.Kind == "wave" && op.End <= wave.Start && slices.Contains(op.Groups, group)
 	}) {
 		for _, op := range ops {
-			if op.Kind != "probe" && op.Start >= earlier.Start && op.Start < earlier.End {
-				at = max(at, min(op.End, earlier.End+lineLimit))
+			isLeft := op.Start >= earlier.Start && op.Start < earlier.End && op.End > wave.Start && op.End <= earlier.End+lineLimit
+			if isLeft && op.Outcome == OK && op.Unmade == nil && slices.Contains(op.Groups, group) {
+				times = append(times, op.End)
 			}
 		}
 	}
-	return at
+	return times
 }
 
 // checkBystanders limits the gaps in a group's writes during each wave, unless that wave filled it, or a fault touched it or a router.
@@ -89,7 +91,8 @@ func checkBystanders(ops, faults []*Op, limit time.Duration, f *Findings) {
 				continue
 			}
 			f.observe("flood/bystanders-judged")
-			if gap := longestGap(slices.Sorted(slices.Values(acks[group])), max(wave.Start, drained(ops, group, wave)), end); gap > limit {
+			taken := slices.Sorted(slices.Values(slices.Concat(acks[group], draining(ops, group, wave))))
+			if gap := longestGap(taken, wave.Start, end); gap > limit {
 				f.violate("flood/bystander-stalled", "op %d, %s %v: %s took no write for %.1f s", wave.Index, wave.Status, wave.Groups, group, gap.Seconds())
 			}
 		}

@@ -38,6 +38,10 @@ func TestBystanders(t *testing.T) {
 	during := func(kind string, start, end time.Duration, groups ...string) *Op {
 		return &Op{Kind: kind, Outcome: OK, Start: start * time.Second, End: end * time.Second, Groups: groups}
 	}
+	// One wave fills a group, and the next finds what it left. A probe of g0 is answered at `answered`.
+	after := func(filled string, answered time.Duration, left ...*Op) []*Op {
+		return history(append(left, during("wave", 0, 5, filled), during("wave", 9, 20), during("probe", 9, answered, "g0"))...)
+	}
 	check := func(ops []*Op, f *Findings) {
 		checkBystanders(ops, filter(ops, func(op *Op) bool { return op.Kind == "kill" }), 3*time.Second, f)
 	}
@@ -45,10 +49,12 @@ func TestBystanders(t *testing.T) {
 		{"served", "", history(during("wave", 0, 5), during("probe", 0, 2, "g0"), during("probe", 2, 4, "g0"))},
 		{"held up", "bystander-stalled", history(during("wave", 0, 5, "g1"), during("kill", 1, 2, "g1"), during("probe", 0, 4, "g0"))},
 		{"its own group is full", "", history(during("wave", 0, 5, "g0"), during("probe", 0, 4, "g0"))},
-		{"it is still full", "", history(during("wave", 0, 5, "g0"), during("one", 4, 13), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
-		{"it has drained", "bystander-stalled", history(during("wave", 0, 5, "g0"), during("one", 4, 10), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
-		{"it drains too slowly", "bystander-stalled", history(during("wave", 0, 5, "g0"), during("one", 4, 19), during("wave", 9, 20), during("probe", 9, 19, "g0"))},
-		{"another is still full", "bystander-stalled", history(during("wave", 0, 5, "g1"), during("one", 4, 13), during("wave", 9, 20), during("probe", 9, 14, "g0"))},
+		{"its line is moving", "", after("g0", 14, during("one", 4, 11, "g0"), during("one", 4, 13, "g0"))},
+		{"its line stands still", "bystander-stalled", after("g0", 14, during("one", 4, 13, "g0"))},
+		{"only another's line is moving", "bystander-stalled", after("g0", 14, during("one", 4, 11, "g1"), during("one", 4, 13, "g1"))},
+		{"it has drained", "bystander-stalled", after("g0", 14, during("one", 4, 10, "g0"))},
+		{"it drains too slowly", "bystander-stalled", after("g0", 19, during("one", 4, 11, "g0"), during("one", 4, 14, "g0"), during("one", 4, 17, "g0"))},
+		{"another was filled", "bystander-stalled", after("g1", 14, during("one", 4, 11, "g0"), during("one", 4, 13, "g0"))},
 		{"its own group is down", "", history(during("wave", 0, 5), during("kill", 1, 2, "g0"), during("probe", 0, 4, "g0"))},
 	})
 }

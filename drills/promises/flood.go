@@ -39,6 +39,7 @@ type wave struct {
 	keys   []int64            // those that the crowd writes
 	spare  map[string][]int64 // by group
 	groups []string
+	owners []string // by key
 }
 
 // flooder is one client.
@@ -99,7 +100,7 @@ func (f *flooder) conduct(ctx context.Context, kind string, keys int, present *a
 	}) != nil {
 		return
 	}
-	w := &wave{kind: kind, spare: map[string][]int64{}, groups: slices.Compact(slices.Sorted(slices.Values(placement[keys-spareKeys:])))}
+	w := &wave{kind: kind, owners: placement, spare: map[string][]int64{}, groups: slices.Compact(slices.Sorted(slices.Values(placement[keys-spareKeys:])))}
 	if kind == "group" {
 		w.group = pick(f.rng, placement[:keys-spareKeys])
 	}
@@ -180,7 +181,11 @@ func (f *flooder) join(ctx context.Context, w *wave) {
 	case 1, 2:
 		maxTime = short
 	}
-	f.run.history.add(f.write(ctx, kind, keys, cost, hangUpAfter, maxTime))
+	op := f.write(ctx, kind, keys, cost, hangUpAfter, maxTime)
+	for _, key := range keys {
+		op.Groups = append(op.Groups, w.owners[key])
+	}
+	f.run.history.add(op)
 }
 
 // busywork is an expression that takes this many steps.
