@@ -1,12 +1,9 @@
 """Statistics by query shape and the slow log, as docs/operate/slow-queries.md describes them."""
 
 import contextlib
-import itertools
 import json
 import os
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 from unittest import mock
 
 import pytest
@@ -51,20 +48,31 @@ def sums(entry, *names):
     return [entry["metrics"][name]["sum"] for name in names]
 
 
-def least_cost(call: Callable[[int], Any], *names: str) -> list[int]:
+def pages_read_again(cluster):
+    return value(cluster.processes(kind="router")[0], "waybill_pages_read_again_total")
+
+
+def assert_costs(cluster, call, **wanted):
     """`call` runs a query, and gives its shape's entry. A group may be asked for a page again, at the later time that another has reached,
-    and that counts too. So this gives the least that any of several calls has added to each sum."""
-    totals = [sums(call(number), *names) for number in range(CALLS + 1)]
-    return [min(after - before for before, after in itertools.pairwise(column)) for column in zip(*totals, strict=True)]
+    and that counts too. So every call must add exactly `wanted` to the sums, unless its router counted such a page meanwhile."""
+    before, exact = sums(call(0), *wanted), 0
+    for number in range(1, CALLS + 1):
+        again = pages_read_again(cluster)
+        after = sums(call(number), *wanted)
+        again = pages_read_again(cluster) - again
+        added = {name: new - old for name, old, new in zip(wanted, before, after, strict=True)}
+        assert all(cost <= added[name] <= cost * (1 + again) for name, cost in wanted.items()), (added, again)
+        before, exact = after, exact + (added == wanted)
+    assert exact, "every call read a page again"
 
 
-def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(pallets):
+def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(cluster, pallets):
     def run(day):
         assert len(list(pallets.find({"weight": {"$gte": 0}, "day": day}).sort("site", -1))) == 10
         [entry] = shapes(pallets, command="find")
         return entry
 
-    assert least_cost(run, "docsExamined", "docsMatched") == [1000, 10]
+    assert_costs(cluster, run, docsExamined=1000, docsMatched=10)
     [entry] = shapes(pallets, command="find")
     assert (entry["metrics"]["execCount"], entry["planSummary"]) == (CALLS + 1, "COLLSCAN")
     assert sums(entry, "keysExamined", "groupsAsked") == [0, 3 * (CALLS + 1)]
@@ -74,20 +82,20 @@ def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(pallets):
 
     pallets.create_index("weight")
     assert run(3)["advice"][0] == {**scan, "problem": "examinesTooMany"}
-    assert least_cost(run, "keysExamined", "docsExamined") == [1000, 1000]
+    assert_costs(cluster, run, keysExamined=1000, docsExamined=1000)
     pallets.create_index(list(scan["suggestedIndex"].items()))
     entry = run(4)
     assert (entry["planSummary"], entry["advice"]) == ('IXSCAN { "day": 1, "site": -1, "weight": 1 }', [wide])
-    assert least_cost(lambda number: run(50 + number), "keysExamined", "docsExamined") == [10, 10]
+    assert_costs(cluster, lambda number: run(50 + number), keysExamined=10, docsExamined=10)
 
 
-def test_later_batches_and_joins_count_towards_their_query(pallets):
-    def run(_: int) -> Any:
+def test_later_batches_and_joins_count_towards_their_query(cluster, pallets):
+    def run(_):
         assert len(list(pallets.find({"site": "hush"}, batch_size=100))) == 1000
         [entry] = shapes(pallets, command={"$in": ["find", "getMore"]})
         return entry
 
-    assert least_cost(run, "docsExamined") == [1000]
+    assert_costs(cluster, run, docsExamined=1000)
     [entry] = shapes(pallets, command="find")
     assert [entry["metrics"]["execCount"], *sums(entry, "groupsAsked")] == [CALLS + 1, 3 * (CALLS + 1)]
     assert "hush" not in str(entry)
@@ -137,14 +145,17 @@ def test_a_flood_of_shapes_is_bounded_and_spares_the_costly_one(client, db):
     assert sum(bucket["count"] for bucket in router["latencyStats"]["reads"]["histogram"]) >= 300
 
 
-def test_the_slow_log_says_who_ran_what_and_how(client, pallets):
+def test_the_slow_log_says_who_ran_what_and_how(cluster, client, pallets):
     def logged():
         pallets.count_documents({"site": "hush"})
         lines = map(json.loads, client.admin.command("getLog", "global")["log"])
         found = [line for line in lines if line.get("namespace") == pallets.full_name and line.get("documents_examined")]
         return len(found) >= CALLS and found
 
-    line = min(eventually(logged, "it is logged"), key=lambda line: line["documents_examined"])
+    before = pages_read_again(cluster)
+    lines = eventually(logged, "it is logged")
+    assert sum(line["documents_examined"] != 1000 for line in lines) <= pages_read_again(cluster) - before, lines
+    line = min(lines, key=lambda line: line["documents_examined"])
     wanted = {"plan": "COLLSCAN", "documents_examined": 1000, "groups": 3, "user": "admin@admin", "client": "127.0.0.1"}
     assert (wanted | {"application": "reports"}).items() <= line.items() and "hush" not in str(line), line
 
