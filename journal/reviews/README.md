@@ -67,6 +67,7 @@ Checks and hunts, and the tools that they used.
 | [Vouching, archives in S3, and the runbooks](check-of-vouching-and-archives-at-0-3-0.md) | 2027-01-09 | record |
 | [An independent check of drafted reads, wider shares, the gate's ramp and quicker moves](hubs-shares-and-moves.md) | 2027-01-10 | record |
 | [An independent check of incremental backups, and of moves that are read on workers](incremental-backups-and-moves.md) | 2027-01-10 | record |
+| [An independent check of promotions that are run again, and of overload](check-of-promotions-and-overload.md) | 2027-01-10 | record |
 | [An independent check of the gate, refusals, shared links and riders](gate-links-and-riders.md) | 2027-01-10 | record |
 | [An independent check of the shorter manual](check-of-the-shorter-manual.md) | 2027-01-10 | record |
 | [The last independent check of 0.5.0](last-check-of-0-5-0.md) | 2027-01-10 | record |
