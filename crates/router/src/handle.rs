@@ -28,6 +28,29 @@ macro_rules! handle {
 }
 pub(crate) use handle;
 
+/// Declares the type that has a folder's commands. It borrows an `Operation` and does not deref to it, so those commands cannot be
+/// called from an earlier folder, nor mistaken for the steps of a read or a write.
+macro_rules! command {
+    ($(#[$doc:meta])* $name:ident through $handle:ident) => {
+        $(#[$doc])*
+        pub struct $name<'a> {
+            operation: &'a mut $crate::operation::Operation,
+        }
+
+        impl<'a> $name<'a> {
+            pub(crate) fn of(operation: &'a mut $crate::operation::Operation) -> Self {
+                Self { operation }
+            }
+
+            /// This folder's handle, on the operation's present terms.
+            fn worker(&self) -> $handle {
+                $handle::of(&self.operation.worker)
+            }
+        }
+    };
+}
+pub(crate) use command;
+
 /// Gives a handle its folder's `Shared`, `Local` and `Chore`.
 macro_rules! own_state {
     ($name:ident in $folder:ident) => {

@@ -4,8 +4,8 @@
 //! rights and then looks at its user; a refresh changes the user and then looks at what has been noted. So one of the two
 //! sees the other, however they interleave.
 
+use super::AccessCommand;
 use super::accounts::Account;
-use crate::operation::Operation;
 use crate::transaction::Grounds;
 
 impl Grounds {
@@ -15,20 +15,20 @@ impl Grounds {
     }
 }
 
-impl Operation {
+impl AccessCommand<'_> {
     /// For a command that has done its work by these rights. Its transaction, and the cursor that it has opened, end if
     /// the user loses one of them, or has lost it meanwhile.
     pub fn rest_on(&self, account: &Account, grounds: &Grounds) {
-        let transaction = self.transaction().map(|transaction| transaction.id);
+        let transaction = self.operation.transaction().map(|transaction| transaction.id);
         if let Some(id) = transaction {
-            self.worker.rest_transaction_on(id, grounds);
+            self.operation.worker.rest_transaction_on(id, grounds);
         }
-        if let Some(cursor) = self.opened_cursor {
-            self.worker.rest_cursor_on(cursor, grounds);
+        if let Some(cursor) = self.operation.opened_cursor {
+            self.operation.worker.rest_cursor_on(cursor, grounds);
         }
-        if (transaction.is_some() || self.opened_cursor.is_some()) && !grounds.hold_for(account) {
-            transaction.into_iter().for_each(|id| self.worker.abort_open(id, LOST_A_RIGHT));
-            self.opened_cursor.into_iter().for_each(|cursor| _ = self.worker.kill_cursor(cursor));
+        if (transaction.is_some() || self.operation.opened_cursor.is_some()) && !grounds.hold_for(account) {
+            transaction.into_iter().for_each(|id| self.operation.worker.abort_open(id, LOST_A_RIGHT));
+            self.operation.opened_cursor.into_iter().for_each(|cursor| _ = self.operation.worker.kill_cursor(cursor));
         }
     }
 }

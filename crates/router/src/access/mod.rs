@@ -16,7 +16,7 @@ use self::accounts::Accounts;
 pub use self::owner::Asker;
 pub use self::room::UserRoom;
 pub(crate) use self::users::without_vacancies;
-use crate::handle::{handle, own_state};
+use crate::handle::{command, handle, own_state};
 use crate::reshape::Balancer;
 use crate::runtime::Chores;
 
@@ -25,6 +25,11 @@ handle! {
     Access after Balancer
 }
 own_state!(Access in access);
+
+command! {
+    /// An `Operation` that reads or changes users and roles.
+    AccessCommand through Access
+}
 
 #[derive(Default)]
 pub(crate) struct Shared {

@@ -7,22 +7,22 @@ use waybill_catalog::{CustomRole, Principals, Privileges, Role, RoleName};
 use waybill_document::Code;
 
 use super::users::{USERS, without_vacancies};
-use super::{Access, UserRoom};
+use super::{Access, AccessCommand, UserRoom};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 
 const ROLE_EXISTS: Code = Code(51002);
 
-impl Operation {
+impl AccessCommand<'_> {
     /// Those of these databases, and all that they inherit from.
     pub async fn list_roles(&mut self, databases: BTreeSet<String>) -> Result<Principals> {
-        perform!(self, Access::of(&self.worker).read_principals(None, databases))
+        perform!(self.operation, self.worker().read_principals(None, databases))
     }
 
     pub async fn create_role(&mut self, role: CustomRole, room: UserRoom) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
-            let is_new = Access::of(&self.worker).insert_principal(role.name.key(), role.to_document(), room).await?;
+        self.operation.read_only = false;
+        perform!(self.operation, async {
+            let is_new = self.worker().insert_principal(role.name.key(), role.to_document(), room).await?;
             is_new
                 .then_some(())
                 .ok_or_else(|| Cause::new(ROLE_EXISTS, format!("Role \"{}\" already exists", role.name)))
@@ -31,12 +31,12 @@ impl Operation {
 
     /// Stores a role that was read and then changed. False if someone else has changed it meanwhile.
     pub async fn replace_role(&mut self, before: &CustomRole, mut role: CustomRole, room: UserRoom) -> Result<bool> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let unchanged = rawdoc! { "_id": role.name.key(), "roleId": role.id, "revision": role.revision };
             role.revision += 1;
             let bytes_before = before.to_document().as_bytes().len();
-            Access::of(&self.worker).replace_principal(unchanged, bytes_before, role.to_document(), room).await
+            self.worker().replace_principal(unchanged, bytes_before, role.to_document(), room).await
         })
     }
 

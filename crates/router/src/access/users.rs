@@ -11,30 +11,30 @@ use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
 use super::accounts::REFRESH_EVERY;
-use super::{Access, UserRoom};
+use super::{Access, AccessCommand, UserRoom};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 
 pub(super) const USERS: SystemCollection = SystemCollection::Users;
 const USER_EXISTS: Code = Code(51003);
 /// Of one password.
 const HASHING_WORK: usize = 4 << 20;
 
-impl Operation {
+impl AccessCommand<'_> {
     /// Of one database, or of all.
     pub async fn list_users(&mut self, database: Option<&str>) -> Result<Vec<User>> {
-        perform!(self, Access::of(&self.worker).read_users(database.map_or(rawdoc! {}, |name| rawdoc! { "db": name })))
+        perform!(self.operation, self.worker().read_users(database.map_or(rawdoc! {}, |name| rawdoc! { "db": name })))
     }
 
     pub async fn find_user(&mut self, name: &UserName) -> Result<Option<User>> {
-        perform!(self, Access::of(&self.worker).read_user(name))
+        perform!(self.operation, self.worker().read_user(name))
     }
 
     pub async fn create_user(&mut self, user: User, room: UserRoom) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let exists = || Cause::new(USER_EXISTS, format!("User \"{}\" already exists", user.name));
-            Access::of(&self.worker).insert_user(&user, room).await?.then_some(()).ok_or_else(exists)
+            self.worker().insert_user(&user, room).await?.then_some(()).ok_or_else(exists)
         })
     }
 
@@ -45,17 +45,16 @@ impl Operation {
         room: UserRoom,
         change: impl Fn(&mut User) -> Result<(), Cause>,
     ) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             loop {
-                let mut user = Access::of(&self.worker).read_user(name).await?.ok_or_else(|| not_found(name))?;
+                let mut user = self.worker().read_user(name).await?.ok_or_else(|| not_found(name))?;
                 let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
                 unchanged.append(cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
                 let bytes_before = user.to_document().as_bytes().len();
                 change(&mut user)?;
                 user.revision += 1;
-                if Access::of(&self.worker).replace_principal(unchanged, bytes_before, user.to_document(), room).await?
-                {
+                if self.worker().replace_principal(unchanged, bytes_before, user.to_document(), room).await? {
                     return Ok(());
                 }
             }
@@ -68,15 +67,15 @@ impl Operation {
     }
 
     pub(super) async fn drop_principals(&mut self, keys: Vec<String>) -> Result<u64> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let mut dropped = 0;
             for key in keys {
                 let filter = without_vacancies(rawdoc! { "_id": key });
-                dropped += u64::from(self.worker.delete_from_catalog(USERS, filter).await?);
+                dropped += u64::from(self.operation.worker.delete_from_catalog(USERS, filter).await?);
             }
             if dropped > 0 {
-                Access::of(&self.worker).let_routers_learn().await?;
+                self.worker().let_routers_learn().await?;
             }
             Ok(dropped)
         })

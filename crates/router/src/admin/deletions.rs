@@ -10,10 +10,11 @@ use bytes::Bytes;
 use waybill_document::trusted;
 use waybill_protocol::{ChangeKind, ChangeRecord, ChangesRead, GroupId, Position, Timestamp, decode, encode, request};
 
+use super::AdminCommand;
 use super::outcomes::Place;
 use crate::ddl::Ddl;
 use crate::error::{Cause, Result, unexpected_reply};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 
 /// For the pages of all groups together.
 const ROUND_BYTES: usize = 8 << 20;
@@ -31,10 +32,10 @@ pub struct DeletionsPage {
     pub missing_until: Timestamp,
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     pub async fn list_deletions(&mut self, after: Timestamp, resume: Option<Bytes>) -> Result<DeletionsPage> {
-        perform!(self, async {
-            let (worker, asked_at) = (&self.worker, self.latest_time().await?);
+        perform!(self.operation, async {
+            let (worker, asked_at) = (&self.operation.worker, self.latest_time().await?);
             let earlier: BTreeMap<GroupId, Position> =
                 resume.map(|bytes| decode(&bytes)).transpose().map_err(|_| Place::refusal())?.unwrap_or_default();
             let groups = Vec::from_iter(worker.load_groups().await?.iter().map(|it| it.id).chain([GroupId::CATALOG]));

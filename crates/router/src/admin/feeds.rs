@@ -7,9 +7,10 @@ use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Timestamp, VersionGate};
 
+use super::AdminCommand;
 use crate::changes::{Feed, Part, ResumeToken};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::read::StreamStart;
 
 /// A reply ends with the page that takes it past either.
@@ -32,16 +33,16 @@ pub struct FeedPage {
     pub next: ResumeToken,
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Nothing until the upgrade is finalised, since some router may have no feeds. Given a `start`, it fails as a stream would.
     pub async fn list_feeds(&mut self, start: Option<ResumeToken>) -> Result<Option<FeedList>> {
-        perform!(self, async {
-            let (time, worker) = (self.snapshot_time()?, &self.worker);
+        perform!(self.operation, async {
+            let (time, worker) = (self.snapshot_time()?, &self.operation.worker);
             if !VersionGate::CHANGE_FEEDS.is_open_at(worker.cluster_version().await?) {
                 return Ok(None);
             }
             if let Some(token) = start {
-                self.first_token(StreamStart::StartAfter(token)).await?;
+                self.operation.first_token(StreamStart::StartAfter(token)).await?;
             }
             let removed = rawdoc! { "standing": Standing::Removed.name() };
             let mut ended = Vec::new();
@@ -59,8 +60,8 @@ impl Operation {
 
     /// Gives some of the group's changes from `start` on, and none that is later than `through`.
     pub async fn read_feed(&mut self, name: &str, start: ResumeToken, through: Option<Timestamp>) -> Result<FeedPage> {
-        perform!(self, async {
-            let worker = &self.worker;
+        perform!(self.operation, async {
+            let worker = &self.operation.worker;
             let is_catalog = name == GroupEntry::name_of(GroupId::CATALOG);
             let group = if is_catalog { GroupId::CATALOG } else { GroupEntry::id_of(name)? };
             if start.part != Part::NONE {

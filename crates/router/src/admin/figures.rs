@@ -16,10 +16,11 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, Failure, GroupId, Tally, Timestamp, request};
 
+use super::AdminCommand;
 use super::inspect::GroupSize;
-use crate::ddl::{CollectionInfo, Ddl, doomed_by, in_use, within};
+use crate::ddl::{CollectionInfo, doomed_by, in_use, within};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, Scope, perform};
+use crate::operation::{Scope, perform};
 use crate::runtime::try_join_all;
 
 const COLLECTIONS_AT_ONCE: usize = 32;
@@ -50,9 +51,9 @@ enum Reading {
     Always,
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     pub async fn figures(&mut self, extent: Extent<'_>) -> Result<Measured> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let mut tries = 0;
             loop {
                 let reading = match tries {
@@ -70,21 +71,22 @@ impl Operation {
 
     async fn try_figures(&mut self, extent: Extent<'_>, reading: Reading) -> Result<Option<Measured>, Cause> {
         let mut tallied = BTreeSet::<CollectionId>::new();
-        for entry in
-            Ddl::of(&self.worker).list_settled(extent.filter()).await?.iter().filter(|entry| extent.measures(entry))
-        {
+        for entry in self.worker().list_settled(extent.filter()).await?.iter().filter(|entry| extent.measures(entry)) {
             tallied.extend(self.tally_by_name(&CollectionInfo::of(entry)?).await?.map(|(id, _)| id));
         }
         // The first way needs no group but those that were just asked, and covers only what they were asked about.
-        let time =
-            if reading == Reading::Never { self.worker.tick() } else { self.settled_time(extent.filter()).await? };
-        let _pin = self.worker.pins().pin(time);
+        let time = if reading == Reading::Never {
+            self.operation.worker.tick()
+        } else {
+            self.settled_time(extent.filter()).await?
+        };
+        let _pin = self.operation.worker.pins().pin(time);
         if reading == Reading::Never
             && self.entries_at(time, extent.filter()).await?.iter().any(|it| doomed_by(it).is_some())
         {
             return Ok(None);
         }
-        let mut entries = Ddl::of(&self.worker).list_existing_at(extent.filter(), time).await?;
+        let mut entries = self.worker().list_existing_at(extent.filter(), time).await?;
         let views = entries.iter().filter(|entry| entry.view_source().is_some()).count();
         entries.retain(|entry| extent.measures(entry));
         if reading == Reading::Never && entries.iter().any(|entry| !tallied.contains(&entry.id)) {
@@ -101,13 +103,13 @@ impl Operation {
         time: Timestamp,
         reading: Reading,
     ) -> Result<Option<(CollectionInfo, Vec<GroupSize>)>, Cause> {
-        Ddl::of(&self.worker).tell_rules(&entry).await?;
+        self.worker().tell_rules(&entry).await?;
         let collection = CollectionInfo::of(&entry)?;
         let route = Route::new(if entry.is_abridged { self.entry_at(time, &entry.namespace).await? } else { entry })?;
-        self.worker.find_groups(route.groups()).await?;
+        self.operation.worker.find_groups(route.groups()).await?;
         let size = async |&group| {
             let request = request::TallyAt { collection: route.reference(group), time };
-            match self.worker.call(group, request, None).answer().await.result {
+            match self.operation.worker.call(group, request, None).answer().await.result {
                 Ok(footprint) => Ok(Some(GroupSize::of(&collection, group, footprint))),
                 Err(Failure::Error(cause)) if cause.code != Code::SnapshotTooOld => Err(cause),
                 Err(_) if reading == Reading::Never => Ok(None),
@@ -125,10 +127,11 @@ impl Operation {
         time: Timestamp,
         reading: Reading,
     ) -> Result<Option<GroupSize>, Cause> {
-        let (mut snapshot, name) = (self.worker.operation(Scope::Snapshot(Some(time))), GroupEntry::name_of(group));
+        let (mut snapshot, name) =
+            (self.operation.worker.operation(Scope::Snapshot(Some(time))), GroupEntry::name_of(group));
         let (mut tally, mut resume) = (Tally::default(), None);
         loop {
-            let page = match snapshot.read_snapshot(&collection.namespace, &name, resume).await {
+            let page = match AdminCommand::of(&mut snapshot).read_snapshot(&collection.namespace, &name, resume).await {
                 // Its documents have gone since, with a drop on a full disk or with their group.
                 Err(error) if error.cause.code == Code::SnapshotUnavailable && reading == Reading::IfCheap => {
                     return Ok(None);
@@ -147,7 +150,7 @@ impl Operation {
             }
         }
         match self.measure_in(collection, group).await {
-            Err(_) if self.worker.directory().is_removed(group) => Ok(None),
+            Err(_) if self.operation.worker.directory().is_removed(group) => Ok(None),
             estimates => Ok(Some(GroupSize { tally, ..estimates? })),
         }
     }

@@ -9,9 +9,10 @@ use waybill_protocol::{
     CollectionId, Document, Footprint, GroupId, IndexId, Query, Read, ReadTime, Tally, Timestamp, Yield, request,
 };
 
-use crate::ddl::{CollectionInfo, Ddl};
+use super::AdminCommand;
+use crate::ddl::{CollectionInfo, DdlCommand};
 use crate::error::{Cause, Fault, Result, unexpected_reply};
-use crate::operation::{Operation, Scope, perform};
+use crate::operation::{Scope, perform};
 use crate::read::{Scan, ScanPlan};
 use crate::runtime::try_join_all;
 
@@ -53,7 +54,7 @@ pub struct Validation {
     pub warnings: Vec<String>,
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Runs the query in each group that it would go to, as far as `limit` would take it there. Unless `to_the_end`,
     /// each group only starts it, which is enough to learn its plan.
     pub async fn explain(
@@ -64,15 +65,16 @@ impl Operation {
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<Vec<GroupPlan>> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let query = query.measured(None)?.map_or(query.clone(), |(query, _)| query);
             let mut may_repeat = true;
-            while let Some(route) = self.route(namespace, false).await? {
-                let Some(query) = self.bind(&route, query.clone(), false).await? else { continue };
+            while let Some(route) = self.operation.route(namespace, false).await? {
+                let Some(query) = self.operation.bind(&route, query.clone(), false).await? else { continue };
                 let plans = self.explain_by(&route, &query, needs, limit, to_the_end).await;
                 let Some(plans) = Fault::unless_moved(plans)? else { continue };
                 // If the groups have corrected the route, the next query will not run as this one did.
-                let was_stale = self.route(namespace, false).await?.is_some_and(|now| !Arc::ptr_eq(&now, &route));
+                let was_stale =
+                    self.operation.route(namespace, false).await?.is_some_and(|now| !Arc::ptr_eq(&now, &route));
                 if !(was_stale && std::mem::take(&mut may_repeat)) {
                     return Ok(plans);
                 }
@@ -86,12 +88,14 @@ impl Operation {
     /// Quick whatever the collection's size: these are the stores' own estimates.
     pub async fn measure(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
         let groups = collection.groups.iter();
-        perform!(self, try_join_all(groups.map(|&group| self.measure_in(collection, group))))
+        perform!(self.operation, try_join_all(groups.map(|&group| self.measure_in(collection, group))))
     }
 
     /// As `measure`, with each group's latest tally, which has every acknowledged write. `figures` gives those of one time.
     pub async fn tally(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
-        perform!(self, async { Ok(self.tally_by_name(collection).await?.map_or(Vec::new(), |(_, sizes)| sizes)) })
+        perform!(self.operation, async {
+            Ok(self.tally_by_name(collection).await?.map_or(Vec::new(), |(_, sizes)| sizes))
+        })
     }
 
     /// Of whichever collection has that one's name now.
@@ -100,7 +104,7 @@ impl Operation {
         collection: &CollectionInfo,
     ) -> Result<Option<(CollectionId, Vec<GroupSize>)>, Cause> {
         loop {
-            let route = match self.route(&collection.namespace, false).await {
+            let route = match self.operation.route(&collection.namespace, false).await {
                 Ok(Some(route)) => route,
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => return Err(cause),
                 _ => return Ok(None),
@@ -115,9 +119,10 @@ impl Operation {
     /// Reads every document and every index at one snapshot, and checks them against each other. `None` if there is
     /// no such collection.
     pub async fn validate(&mut self, namespace: &str, tries_validator: bool) -> Result<Option<Validation>> {
-        perform!(self, async {
-            while let Some(route) = Ddl::of(&self.worker).load_ready(namespace).await? {
-                let found = self.worker.operation(Scope::Plain).check_all(route, tries_validator).await;
+        perform!(self.operation, async {
+            while let Some(route) = self.worker().load_ready(namespace).await? {
+                let mut reader = self.operation.worker.operation(Scope::Plain);
+                let found = AdminCommand::of(&mut reader).check_all(route, tries_validator).await;
                 if let Some(found) = Fault::unless_moved(found)? {
                     return Ok(Some(found));
                 }
@@ -128,9 +133,10 @@ impl Operation {
 
     /// Of every document, at one snapshot. `None` if there is no such collection.
     pub async fn digest(&mut self, namespace: &str) -> Result<Option<Digest>> {
-        perform!(self, async {
-            while let Some(route) = Ddl::of(&self.worker).load_ready(namespace).await? {
-                if let Some(found) = Fault::unless_moved(self.worker.operation(Scope::Plain).digest_all(route).await)? {
+        perform!(self.operation, async {
+            while let Some(route) = self.worker().load_ready(namespace).await? {
+                let mut reader = self.operation.worker.operation(Scope::Plain);
+                if let Some(found) = Fault::unless_moved(AdminCommand::of(&mut reader).digest_all(route).await)? {
                     return Ok(Some(found));
                 }
             }
@@ -140,10 +146,10 @@ impl Operation {
 
     async fn digest_all(&mut self, route: Arc<Route>) -> Result<Digest, Fault> {
         let everything = Query { filter: Cap::stored_from(None).into_bytes().into(), sort: None, hint: None };
-        let mut scan = Scan::open(self, route, ScanPlan::whole(everything, Yield::Documents)).await?;
-        let _pin = self.worker.pins().pin(self.read_time);
-        let (mut digest, mut pacer) = (Digest::default(), self.worker.pacer());
-        while let Some((_, document)) = scan.next(self).await? {
+        let mut scan = Scan::open(self.operation, route, ScanPlan::whole(everything, Yield::Documents)).await?;
+        let _pin = self.operation.worker.pins().pin(self.operation.read_time);
+        let (mut digest, mut pacer) = (Digest::default(), self.operation.worker.pacer());
+        while let Some((_, document)) = scan.next(self.operation).await? {
             digest.add(trusted(&document));
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
@@ -164,7 +170,8 @@ impl Operation {
         if !route.global_indexes().is_empty() {
             // As a snapshot, so that a location hint does not hide the index.
             let plan = ScanPlan { query: query.clone(), yields: Yield::Documents, limit, first_page: 1 };
-            let scan = Scan::open(&mut self.worker.operation(Scope::Snapshot(None)), route.clone(), plan).await?;
+            let scan =
+                Scan::open(&mut self.operation.worker.operation(Scope::Snapshot(None)), route.clone(), plan).await?;
             narrowed = Some(scan).filter(|scan| scan.narrowed_by.is_some());
         }
         let (groups, query) = match &narrowed {
@@ -189,7 +196,7 @@ impl Operation {
         let mut read = Read {
             collection: route.reference(group),
             query: query.clone(),
-            time: ReadTime::Fresh { floor: self.worker.floor() },
+            time: ReadTime::Fresh { floor: self.operation.worker.floor() },
             transaction: None,
             yields: Yield::Plan(needs.clone().into()),
             limit,
@@ -202,22 +209,26 @@ impl Operation {
         };
         let (mut plan, mut pin) = (GroupPlan { group: GroupEntry::name_of(group), ..GroupPlan::default() }, None);
         loop {
-            let page = self.ask_read(route, group, read.clone()).await?;
+            let page = self.operation.ask_read(route, group, read.clone()).await?;
             plan.add(page.documents.first().ok_or_else(unexpected_reply)?)?;
             plan.examined += u64::from(page.examined);
             plan.matched += page.matched;
             if page.resume.is_none() || !to_the_end {
                 return Ok(plan);
             }
-            pin.get_or_insert_with(|| self.worker.pins().pin(page.time));
+            pin.get_or_insert_with(|| self.operation.worker.pins().pin(page.time));
             let limit = read.limit.map(|limit| limit.saturating_sub(if page.ordered { page.matched } else { 0 }));
             read = Read { time: ReadTime::At(page.time), limit, resume: page.resume, ..read };
         }
     }
 
     pub(super) async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
-        self.worker.find_groups(&[group]).await?;
-        Ok(GroupSize::of(collection, group, self.worker.call(group, request::Measure(collection.id), None).await?))
+        self.operation.worker.find_groups(&[group]).await?;
+        Ok(GroupSize::of(
+            collection,
+            group,
+            self.operation.worker.call(group, request::Measure(collection.id), None).await?,
+        ))
     }
 
     async fn tally_in(
@@ -226,7 +237,7 @@ impl Operation {
         route: &Arc<Route>,
         group: GroupId,
     ) -> Result<GroupSize, Fault> {
-        let (_, footprint) = self.ask(route, group, request::TallyNow(route.reference(group))).await?;
+        let (_, footprint) = self.operation.ask(route, group, request::TallyNow(route.reference(group))).await?;
         Ok(GroupSize::of(collection, group, footprint))
     }
 
@@ -235,15 +246,16 @@ impl Operation {
         let specs = built.map(|index| index.parsed()).collect::<Result<Vec<_>, _>>()?;
         let validator = Validator::stored(&route.entry().options, &FilterCache::default())?.filter(|_| tries_validator);
         let everything = Query { filter: Cap::stored_from(None).into_bytes().into(), sort: None, hint: None };
-        let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
-        let _pin = self.worker.pins().pin(self.read_time);
+        let mut scan =
+            Scan::open(self.operation, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
+        let _pin = self.operation.worker.pins().pin(self.operation.read_time);
 
-        let validator = validator.as_ref().map(|validator| validator.at(self.time())).transpose()?;
+        let validator = validator.as_ref().map(|validator| validator.at(self.operation.time())).transpose()?;
         let mut found = Validation::default();
         // For each index, the documents that it should hold, and their keys.
         let mut expected = vec![(0, 0); specs.len()];
-        let mut pacer = self.worker.pacer();
-        while let Some((_, document)) = scan.next(self).await? {
+        let mut pacer = self.operation.worker.pacer();
+        while let Some((_, document)) = scan.next(self.operation).await? {
             let document = trusted(&document);
             found.documents += 1;
             if pacer.is_due() {
@@ -265,11 +277,12 @@ impl Operation {
         found.keys.push((IndexSpec::primary().name().to_owned(), found.documents));
         // Only a disk that was vouched for can have brought such a key back. Its value is not shown, since the user may not read it.
         for index in route.spanning_indexes().iter().filter(|index| specs.contains(&index.spec)) {
-            if self.worker.operation(Scope::Plain).compare_keys(&route, index.id).await?.is_some() {
+            let mut reader = self.operation.worker.operation(Scope::Plain);
+            if DdlCommand::of(&mut reader).compare_keys(&route, index.id).await?.is_some() {
                 found.errors.push(format!("the unique index {} has duplicates", index.spec.name()));
             }
         }
-        self.scope = Scope::Snapshot(Some(self.read_time));
+        self.operation.scope = Scope::Snapshot(Some(self.operation.read_time));
         for (spec, (documents, keys)) in specs.iter().zip(expected) {
             let name = spec.name();
             found.keys.extend(
@@ -278,7 +291,7 @@ impl Operation {
             );
             // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
             let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
-            match self.count_by(Yield::Count, &route.entry().namespace, query, 0, None).await {
+            match self.operation.count_by(Yield::Count, &route.entry().namespace, query, 0, None).await {
                 Ok(count) if count == documents => {}
                 Ok(count) => found.errors.push(format!("the index {name} holds {count} documents of {documents}")),
                 Err(error) if error.cause.code == Code::BadValue => {

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::request::{LedgerPart, LedgerPlace, OutcomeChanges};
 use waybill_protocol::{GroupId, Outcomes, Pack, PackedOutcomes, ReadTime, Term, Timestamp, request};
 
+use super::AdminCommand;
 use crate::error::{Cause, unexpected_reply};
-use crate::operation::Operation;
 
 /// About 3 MB of a reply.
 const BLOCKS_PER_PAGE: usize = 16_384;
@@ -75,7 +75,7 @@ impl ListingStage {
     const FIRST_GROUPS: Self = Self::Groups { from: LedgerPart::LiveSessions.start(), densest: None };
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// One page of what has committed or, with a time, of all that may have by then. Each session's blocks are together, in order.
     pub(super) async fn list_merged(
         &self,
@@ -83,7 +83,7 @@ impl Operation {
         time: Option<Timestamp>,
     ) -> Result<Vec<Outcomes>, Cause> {
         let (groups, mut prepared) =
-            (Vec::from_iter(self.worker.load_groups().await?.iter().map(|it| it.id)), Vec::new());
+            (Vec::from_iter(self.operation.worker.load_groups().await?.iter().map(|it| it.id)), Vec::new());
         if let ListingStage::Begin = listing.stage {
             let mut marks = BTreeMap::new();
             let all = groups.iter().chain(&[GroupId::CATALOG]).map(|&group| (group, None));
@@ -129,7 +129,7 @@ impl Operation {
         groups.sort_by_key(|&group| Some(group) != densest);
         let (mut packs, mut until, mut densest) = (Vec::new(), from.part.end(), densest);
         for some in <[_; 2]>::from(groups.split_at(groups.len().min(1))) {
-            let mut calls = self.worker.call_each(some, |_| request::ListPacks { from, until, since: 0 });
+            let mut calls = self.operation.worker.call_each(some, |_| request::ListPacks { from, until, since: 0 });
             while let Some((group, page)) = calls.next().await {
                 let Some((more, next)) = self.unless_removed(group, page)? else { continue };
                 packs.extend(more);
@@ -189,12 +189,12 @@ impl Operation {
                 // Even a router that has only just started learns the group's term from this.
                 match time {
                     // Whatever it prepares after this read commits at a later time.
-                    Some(time) => self.read_nothing(group, ReadTime::At(time)).await?,
-                    None => _ = self.worker.version_of(group).await?,
+                    Some(time) => self.operation.read_nothing(group, ReadTime::At(time)).await?,
+                    None => _ = self.operation.worker.version_of(group).await?,
                 }
-                let (term, since) = (self.worker.term(group), mark.map(|it| it.row));
-                let changes = self.worker.call(group, request::FollowOutcomes { since }, None).await?;
-                let is_sound = mark.is_none_or(|it| !self.worker.term(group).was_vouched_since(it.term));
+                let (term, since) = (self.operation.worker.term(group), mark.map(|it| it.row));
+                let changes = self.operation.worker.call(group, request::FollowOutcomes { since }, None).await?;
+                let is_sound = mark.is_none_or(|it| !self.operation.worker.term(group).was_vouched_since(it.term));
                 Ok(changes.filter(|_| is_sound).map(|changes| (LogMark { row: changes.next, term }, changes)))
             };
             Ok(self.unless_removed(group, answer.await)?.map(|answer| (group, answer)))
@@ -203,7 +203,7 @@ impl Operation {
     }
 
     fn unless_removed<T>(&self, group: GroupId, answer: Result<T, Cause>) -> Result<Option<T>, Cause> {
-        if answer.is_err() && self.worker.directory().is_removed(group) { Ok(None) } else { answer.map(Some) }
+        if answer.is_err() && self.operation.worker.directory().is_removed(group) { Ok(None) } else { answer.map(Some) }
     }
 
     /// Given the part of the ledger that they are from, it stops after a page's worth, and says where.
@@ -213,7 +213,7 @@ impl Operation {
         part: Option<LedgerPart>,
     ) -> (Vec<Outcomes>, Option<LedgerPlace>) {
         packs.sort_by_key(|it| (it.session, it.index));
-        let (mut blocks, mut last, mut bytes, mut pacer) = (Vec::new(), None, 0, self.worker.pacer());
+        let (mut blocks, mut last, mut bytes, mut pacer) = (Vec::new(), None, 0, self.operation.worker.pacer());
         for same in packs.chunk_by(|one, other| (one.session, one.index) == (other.session, other.index)) {
             let (session, index) = (same[0].session, same[0].index);
             let place = part.map(|part| LedgerPlace::of(part, session, index));

@@ -42,7 +42,7 @@ pub use self::snapshot::{SnapshotListing, SnapshotPage};
 pub use self::standby::{StandbyState, StandbyStatus};
 pub use self::survey::{GroupSurvey, MemberSurvey};
 use crate::access::Access;
-use crate::handle::{handle, own_state};
+use crate::handle::{command, handle, own_state};
 use crate::runtime::Chores;
 
 handle! {
@@ -50,6 +50,11 @@ handle! {
     Admin after Access
 }
 own_state!(Admin in admin);
+
+command! {
+    /// An `Operation` that answers an operator's question, or serves a backup, a restore or a standby.
+    AdminCommand through Admin
+}
 
 #[derive(Default)]
 pub(crate) struct Shared {

@@ -18,10 +18,10 @@ use waybill_protocol::{
     VersionGate, decode, encode, request,
 };
 
-use super::Admin;
 use super::outcomes::{Place, describe_lost, describe_session, have_same_commits};
+use super::{Admin, AdminCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::replays::{INHERITED_PER_PAGE, LISTED_AFTER, OUTCOMES, binary};
 
 /// What is small enough to be listed whole each time.
@@ -72,11 +72,11 @@ enum WholeListing {
     Documents(Place),
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Nothing until the upgrade is finalised.
     pub async fn outline_outcomes(&mut self) -> Result<Option<OutcomesOutline>> {
-        perform!(self, async {
-            let (time, worker, mut documents) = (self.snapshot_time().ok(), &self.worker, Vec::new());
+        perform!(self.operation, async {
+            let (time, worker, mut documents) = (self.snapshot_time().ok(), &self.operation.worker, Vec::new());
             if !VersionGate::OUTCOME_LOGS.is_open_at(worker.cluster_version().await?) {
                 return Ok(None);
             }
@@ -92,19 +92,19 @@ impl Operation {
 
     /// With no bookmark it begins with every outcome. It fails with `ChangeStreamHistoryLost` if the bookmark is too old.
     pub async fn follow_outcomes(&mut self, group: &str, bookmark: Option<Bytes>) -> Result<OutcomesPage> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let is_catalog = group == GroupEntry::name_of(GroupId::CATALOG);
             let group = if is_catalog { GroupId::CATALOG } else { GroupEntry::id_of(group)? };
             let bookmark = bookmark.map(|bytes| decode(&bytes).map_err(|_| Place::refusal())).transpose()?;
-            if !VersionGate::OUTCOME_LOGS.is_open_at(self.worker.cluster_version().await?) {
+            if !VersionGate::OUTCOME_LOGS.is_open_at(self.operation.worker.cluster_version().await?) {
                 return Err(Cause::new(Code::IllegalOperation, "followOutcomes needs the upgrade to be finalised"));
             }
-            let is_listed = self.worker.load_groups().await?.iter().any(|it| it.id == group);
-            if !is_catalog && !is_listed && !self.worker.directory().is_removed(group) {
+            let is_listed = self.operation.worker.load_groups().await?.iter().any(|it| it.id == group);
+            if !is_catalog && !is_listed && !self.operation.worker.directory().is_removed(group) {
                 return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
             }
             match self.page_after(group, bookmark).await {
-                Err(_) if self.worker.directory().is_removed(group) => Ok(OutcomesPage::default()),
+                Err(_) if self.operation.worker.directory().is_removed(group) => Ok(OutcomesPage::default()),
                 page => page,
             }
         })
@@ -124,8 +124,11 @@ impl Operation {
         let (packs, next) = match bookmark {
             Some(Bookmark { row, whole: Some(WholeListing::Ledger { from, since }) }) => {
                 are_packed = from.part == LedgerPart::Packs;
-                let (packs, next) =
-                    self.worker.call(group, request::ListPacks { from, until: LedgerPlace::END, since }, None).await?;
+                let (packs, next) = self
+                    .operation
+                    .worker
+                    .call(group, request::ListPacks { from, until: LedgerPlace::END, since }, None)
+                    .await?;
                 let whole = match next {
                     LedgerPlace::END => {
                         (group == GroupId::CATALOG).then_some(WholeListing::Documents(Place::Lost(None)))
@@ -136,24 +139,24 @@ impl Operation {
             }
             Some(Bookmark { row, whole: Some(WholeListing::Documents(place)) }) => {
                 let next;
-                (page.documents, next) = Admin::of(&self.worker).list_documents(place, time).await?;
+                (page.documents, next) = self.worker().list_documents(place, time).await?;
                 (Vec::new(), Bookmark { row, whole: next.map(WholeListing::Documents) })
             }
             Some(Bookmark { whole: None | Some(WholeListing::Again), .. }) | None => {
                 if let Some(time) = time {
                     // Whatever it prepares after this read commits at a later time.
-                    self.read_nothing(group, ReadTime::At(time)).await?;
+                    self.operation.read_nothing(group, ReadTime::At(time)).await?;
                 }
                 let row_if = |is_again| bookmark.as_ref().filter(|it| it.whole.is_some() == is_again).map(|it| it.row);
                 let (since, earlier_listing) = (row_if(false), row_if(true));
-                let changes = self.worker.call(group, request::FollowOutcomes { since }, None).await?;
+                let changes = self.operation.worker.call(group, request::FollowOutcomes { since }, None).await?;
                 let too_old =
                     || Cause::new(Code::ChangeStreamHistoryLost, "the group's outcome log no longer reaches back");
                 let changes =
                     changes.filter(|it| earlier_listing.is_none_or(|row| it.began <= row)).ok_or_else(too_old)?;
                 let prepared = changes.prepared.into_iter().filter(|_| time.is_some());
                 page.prepared = prepared.map(|id| describe_session(&[Outcomes::only(id)], false)).collect();
-                page.documents = Admin::of(&self.worker).describe_changed(&changes.documents, time).await?;
+                page.documents = self.worker().describe_changed(&changes.documents, time).await?;
                 page.has_more = changes.has_more || since.is_none();
                 let again = Bookmark { row: changes.next, whole: Some(WholeListing::Again) };
                 page.relisting = (since.is_none() && time.is_none()).then(|| encode(&again).into());
@@ -166,7 +169,7 @@ impl Operation {
         let listed = packs.iter().map(pack_to_document).collect();
         if time.is_some() {
             page.possible = listed;
-        } else if let Some(certain) = Admin::of(&self.worker).fewer_if_in_part(&packs).await? {
+        } else if let Some(certain) = self.worker().fewer_if_in_part(&packs).await? {
             (page.certain, page.possible) = (certain.iter().map(pack_to_document).collect(), listed);
         } else if are_packed {
             page.packed = listed;

@@ -9,10 +9,10 @@ use waybill_protocol::{
     Document, GroupId, Outcomes, ReadTime, Timestamp, TransactionId, VersionGate, decode, encode, request,
 };
 
-use super::Admin;
 use super::merged_outcomes::MergedListing;
+use super::{Admin, AdminCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::replays::{
     Erasure, INHERITED_PER_PAGE, LISTED_AFTER, OUTCOMES, Replays, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary,
     block_to_document, blocks_in, named, session_prefix, user_prefix,
@@ -50,11 +50,11 @@ impl Place {
     }
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
     pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<ListedOutcomes> {
-        perform!(self, async {
-            let (time, admin, mut sequel) = (self.snapshot_time().ok(), Admin::of(&self.worker), None);
+        perform!(self.operation, async {
+            let (time, admin, mut sequel) = (self.snapshot_time().ok(), self.worker(), None);
             let place = self.place_from(resume, MergedListing::FOR_BACKUP).await?;
             let (documents, next) = match place {
                 Place::Group(group, resume) => {
@@ -97,7 +97,8 @@ impl Operation {
 
     async fn place_from(&self, resume: Option<Bytes>, first: MergedListing) -> Result<Place, Cause> {
         let place = resume.map(|bytes| decode(&bytes).map_err(|_| Place::refusal())).transpose()?;
-        let may_merge = async || Ok(VersionGate::PACKED_LEDGERS.is_open_at(self.worker.cluster_version().await?));
+        let may_merge =
+            async || Ok(VersionGate::PACKED_LEDGERS.is_open_at(self.operation.worker.cluster_version().await?));
         match place {
             Some(Place::Merged(_)) if !may_merge().await? => Err(Place::refusal()),
             Some(place) => Ok(place),
@@ -109,8 +110,8 @@ impl Operation {
 
     /// Keeps documents that `list_outcomes` gave. It may be repeated.
     pub async fn restore_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             // One that is there already must come to name this backup.
             let keep = async |document: &Document| {
                 let id = trusted(document).get_str("_id")?;
@@ -118,42 +119,44 @@ impl Operation {
                     return Err(Cause::new(Code::BadValue, "each outcome must be as listOutcomes gave it"));
                 }
                 let filter = rawdoc! { "_id": id };
-                self.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
+                self.operation.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
             };
             let store = stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect();
-            self.worker.storing_blocks(&documents, store).await?;
-            self.worker.count_restored_batch().await
+            self.operation.worker.storing_blocks(&documents, store).await?;
+            self.operation.worker.count_restored_batch().await
         })
     }
 
     /// For documents that `list_outcomes` gave before a group was lost. None of their numbers will run again. It may be repeated.
     pub async fn restore_lost_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let mut highest = Vec::new();
             for document in &documents {
                 let last = |block: &Outcomes| Some(TransactionId { session: block.session, number: block.highest()? });
                 highest.extend(blocks_in(document)?.iter().filter_map(last).max());
             }
-            self.make_old(highest).await
+            self.operation.make_old(highest).await
         })
     }
 
     /// Whether data has been restored here without its outcomes, and someone may still ask about them.
     /// With no `backup` named, `false` is said of them all.
     pub async fn set_outcomes_unknown(&mut self, are_unknown: bool, backup: Option<Timestamp>) -> Result<()> {
-        self.read_only = false;
+        self.operation.read_only = false;
         let marker = unknown_marker(backup);
-        perform!(self, async {
+        perform!(self.operation, async {
             match are_unknown {
-                true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
-                false if backup.is_some() => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
+                true => self.operation.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
+                false if backup.is_some() => {
+                    self.operation.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop)
+                }
                 false => {
-                    for marker in self.worker.unknown_markers().await? {
-                        self.worker.delete_from_catalog(OUTCOMES, trusted(&marker).to_owned()).await?;
+                    for marker in self.operation.worker.unknown_markers().await? {
+                        self.operation.worker.delete_from_catalog(OUTCOMES, trusted(&marker).to_owned()).await?;
                     }
-                    self.worker.recovery().give_up_forgotten_groups().await?;
-                    self.worker.recovery().forget_ids_before_loss().await
+                    self.operation.worker.recovery().give_up_forgotten_groups().await?;
+                    self.operation.worker.recovery().forget_ids_before_loss().await
                 }
             }
         })
@@ -167,10 +170,10 @@ impl Operation {
         time: Option<Timestamp>,
     ) -> Result<(Vec<Outcomes>, Option<Place>), Cause> {
         loop {
-            let mut groups = self.worker.load_groups().await?.into_iter().map(|group| group.id);
+            let mut groups = self.operation.worker.load_groups().await?.into_iter().map(|group| group.id);
             let group = groups.find(|&group| group >= from).unwrap_or(GroupId::CATALOG);
             let page = self.ask_for_outcomes(group, resume.clone().filter(|_| group == from), time).await;
-            if page.is_err() && self.worker.directory().is_removed(group) {
+            if page.is_err() && self.operation.worker.directory().is_removed(group) {
                 continue;
             }
             let (blocks, resume) = page?;
@@ -191,13 +194,13 @@ impl Operation {
     ) -> Result<(Vec<Outcomes>, Option<Bytes>), Cause> {
         if let Some(time) = time.filter(|_| resume.is_none()) {
             // Whatever it prepares after this read commits at a later time.
-            self.read_nothing(group, ReadTime::At(time)).await?;
+            self.operation.read_nothing(group, ReadTime::At(time)).await?;
         }
-        self.worker.call(group, request::ListOutcomes { with_prepared: time.is_some(), resume }, None).await
+        self.operation.worker.call(group, request::ListOutcomes { with_prepared: time.is_some(), resume }, None).await
     }
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
     /// name in their field `backup`. Returns where to go on. It may be repeated.
     pub async fn mark_erased_outcomes(
@@ -206,9 +209,9 @@ impl Operation {
         erasure: Erasure,
         resume: Option<Bytes>,
     ) -> Result<Option<Bytes>> {
-        self.read_only = false;
-        perform!(self, async {
-            let (worker, place) = (&self.worker, self.place_from(resume, MergedListing::ALONE).await?);
+        self.operation.read_only = false;
+        perform!(self.operation, async {
+            let (worker, place) = (&self.operation.worker, self.place_from(resume, MergedListing::ALONE).await?);
             let were_restored = matches!(place, Place::Inherited(_));
             let (listed, next) = match place {
                 Place::Group(group, resume) => {
@@ -257,9 +260,9 @@ impl Operation {
         since: Option<Timestamp>,
         resume: Option<Bytes>,
     ) -> Result<Option<Bytes>> {
-        self.read_only = false;
-        perform!(self, async {
-            let (worker, mut filter) = (&self.worker, Replays::marks_made_good_by(backup, since));
+        self.operation.read_only = false;
+        perform!(self.operation, async {
+            let (worker, mut filter) = (&self.operation.worker, Replays::marks_made_good_by(backup, since));
             let after: String = resume.map_or(Ok(String::new()), |it| decode(&it).map_err(|_| Place::refusal()))?;
             filter.append(cstr!("_id"), rawdoc! { "$gt": after });
             let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;

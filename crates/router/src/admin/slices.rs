@@ -12,9 +12,10 @@ use waybill_protocol::{
     VersionGate, Yield, encode,
 };
 
+use super::AdminCommand;
 use super::snapshot::GroupPart;
 use crate::error::{Cause, Result, unexpected_reply};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::read::whole;
 
 const REPLY_BYTES: usize = 4 << 20;
@@ -42,10 +43,10 @@ pub struct SlicePage {
     pub resume: Option<Bytes>,
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// No slice is much smaller than `bytes_min`.
     pub async fn cut_slice(&mut self, namespace: &str, group: &str, slice: Slice, bytes_min: u64) -> Result<SliceCuts> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let part = self.sliced_part(namespace, group).await?;
             let page = self.slice_page(&part, slice, SliceTask::Cut { bytes_min }, &mut None).await?;
             Ok(SliceCuts { cuts: page.later_parts, ownership: part.ownership() })
@@ -60,10 +61,10 @@ impl Operation {
         slice: Slice,
         since: Option<Timestamp>,
     ) -> Result<SlicePage> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let (part, is_first) = (self.sliced_part(namespace, group).await?, slice.from.is_empty());
             let mut gathered = SlicePage { resume: Some(slice.from), ..SlicePage::default() };
-            let (mut pages, mut bytes, mut read_index, mut pacer) = (0, 0, None, self.worker.pacer());
+            let (mut pages, mut bytes, mut read_index, mut pacer) = (0, 0, None, self.operation.worker.pacer());
             while let Some(from) = gathered.resume.clone().filter(|_| pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES) {
                 let rest = Slice { from, until: slice.until.clone() };
                 let page = self.slice_page(&part, rest, SliceTask::Copy { since }, &mut read_index).await?;
@@ -99,7 +100,7 @@ impl Operation {
         group: &str,
         slice: Slice,
     ) -> Result<(Digest, Option<Bytes>)> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let (part, is_first) = (self.sliced_part(namespace, group).await?, slice.from.is_empty());
             let (task, mut read_index) = (SliceTask::Digest(part.owned_keys()), None);
             let (mut digest, mut resume) = (Digest::default(), Some(slice.from));
@@ -117,7 +118,7 @@ impl Operation {
     }
 
     async fn sliced_part(&self, namespace: &str, group: &str) -> Result<GroupPart, Cause> {
-        if !VersionGate::SLICES.is_open_at(self.worker.cluster_version().await?) {
+        if !VersionGate::SLICES.is_open_at(self.operation.worker.cluster_version().await?) {
             return Err(Cause::new(Code::CommandNotSupported, "slices can be read once the upgrade is finalised"));
         }
         self.group_part(namespace, group).await
@@ -136,18 +137,22 @@ impl Operation {
         let admitted = match read_index.take() {
             Some(earlier) => earlier,
             None => {
-                let page = self.worker.read_by_id(part.group, Read { may_use_backups: true, ..read.clone() }).await?;
+                let page = self
+                    .operation
+                    .worker
+                    .read_by_id(part.group, Read { may_use_backups: true, ..read.clone() })
+                    .await?;
                 let Some(given) = &page.read_index else { return Ok(page) };
                 **given
             }
         };
         let request = BackupRead { read: read.clone(), read_index: admitted };
-        match self.worker.read_on_secondary(part.group, request).await? {
+        match self.operation.worker.read_on_secondary(part.group, request).await? {
             Some(page) => {
                 *read_index = Some(admitted);
                 Ok(page)
             }
-            None => self.worker.read_by_id(part.group, read).await,
+            None => self.operation.worker.read_by_id(part.group, read).await,
         }
     }
 }

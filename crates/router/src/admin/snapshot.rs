@@ -16,11 +16,11 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Principals, Route, Stage, Sys
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, Read, ReadTime, Timestamp};
 
-use super::Admin;
+use super::AdminCommand;
 use crate::access::without_vacancies;
-use crate::ddl::{CollectionInfo, Ddl, doomed_by};
+use crate::ddl::{CollectionInfo, doomed_by};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, Scope, perform};
+use crate::operation::{Scope, perform};
 use crate::read::whole;
 use crate::runtime::try_join_all;
 
@@ -74,16 +74,16 @@ impl GroupPart {
     }
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Keeps the versions of this operation's snapshot or, if it has none, of a time that covers every write so far.
     pub async fn hold_snapshot(&mut self) -> Result<Timestamp> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let time = match self.snapshot_time() {
                 Ok(time) => time,
                 Err(_) => self.settled_time(rawdoc! { "stage": { "$ne": "dropped" } }).await?,
             };
-            let (worker, pin) = (self.worker.clone(), self.worker.pins().pin(time));
-            self.worker.spawn(async move {
+            let (worker, pin) = (self.operation.worker.clone(), self.operation.worker.pins().pin(time));
+            self.operation.worker.spawn(async move {
                 worker.sleep(HOLD).await;
                 drop(pin);
             });
@@ -92,7 +92,7 @@ impl Operation {
     }
 
     pub async fn list_snapshot(&mut self) -> Result<SnapshotListing> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let (time, mut listing) = (self.snapshot_time()?, SnapshotListing::default());
             let entries = self.entries_at(time, rawdoc! {}).await?;
             let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
@@ -100,7 +100,7 @@ impl Operation {
             for entry in &entries {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
-                    Stage::Provisional if !self.worker.had_documents(entry, time).await? => {}
+                    Stage::Provisional if !self.operation.worker.had_documents(entry, time).await? => {}
                     Stage::Dropping | Stage::Dropped => {
                         listing.views.extend(entry.view_source().map(|_| (entry.namespace.clone(), entry.view())));
                     }
@@ -114,7 +114,7 @@ impl Operation {
 
     /// As `list_snapshot`, with no collections or views.
     pub async fn list_users_in_snapshot(&mut self) -> Result<SnapshotListing> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let principals = self.principals_at(self.snapshot_time()?).await?;
             Ok(SnapshotListing { principals, ..SnapshotListing::default() })
         })
@@ -122,39 +122,39 @@ impl Operation {
 
     async fn principals_at(&self, time: Timestamp) -> Result<Principals, Cause> {
         let users = without_vacancies(rawdoc! {});
-        Principals::from_documents(&self.worker.read_catalog_at(SystemCollection::Users, users, time).await?)
+        Principals::from_documents(&self.operation.worker.read_catalog_at(SystemCollection::Users, users, time).await?)
     }
 
     /// All of a collection that the listing has abridged.
     pub async fn describe_in_snapshot(&mut self, namespace: &str) -> Result<CollectionInfo> {
-        perform!(self, async { CollectionInfo::of(&self.entry_at(self.snapshot_time()?, namespace).await?) })
+        perform!(self.operation, async { CollectionInfo::of(&self.entry_at(self.snapshot_time()?, namespace).await?) })
     }
 
     /// The names of those that then owned some of the collection.
     pub async fn groups_at(&mut self, time: Timestamp, namespace: &str) -> Result<Vec<String>> {
-        perform!(self, async {
+        perform!(self.operation, async {
             Ok(self.entry_at(time, namespace).await?.layout.groups().into_iter().map(GroupEntry::name_of).collect())
         })
     }
 
     pub async fn view_in_snapshot(&mut self, namespace: &str) -> Result<View> {
-        perform!(self, async {
+        perform!(self.operation, async {
             self.entry_at(self.snapshot_time()?, namespace).await?.view().ok_or_else(|| missing(namespace))
         })
     }
 
     /// The documents that the group then owned, of the collection that then had this name.
     pub async fn read_snapshot(&mut self, namespace: &str, group: &str, resume: Option<Bytes>) -> Result<SnapshotPage> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let part = self.group_part(namespace, group).await?;
             let GroupPart { ref route, group, time } = part;
             let is_first = resume.is_none();
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
-            let (mut pages, mut pacer) = (0, self.worker.pacer());
+            let (mut pages, mut pacer) = (0, self.operation.worker.pacer());
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
                 let read =
                     Read { resume: gathered.resume.clone(), ..whole(route.reference(group), ReadTime::At(time)) };
-                let page = self.worker.read_stored(group, read).await?;
+                let page = self.operation.worker.read_stored(group, read).await?;
                 let size: usize = page.documents.iter().map(Bytes::len).sum();
                 // A page of very large documents waits for a reply of its own.
                 if bytes > 0 && size > 8 * REPLY_BYTES {
@@ -176,10 +176,10 @@ impl Operation {
 
     pub(super) async fn group_part(&self, namespace: &str, group: &str) -> Result<GroupPart, Cause> {
         let (time, group) = (self.snapshot_time()?, GroupEntry::id_of(group)?);
-        if !self.worker.find_groups(&[group]).await? {
+        if !self.operation.worker.find_groups(&[group]).await? {
             return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
         }
-        let admin = Admin::of(&self.worker);
+        let admin = self.worker();
         let kept = admin.local().past_route.borrow().clone();
         if let Some(kept) = kept.filter(|it| it.time == time && it.route.entry().namespace == namespace) {
             return Ok(GroupPart { route: kept.route, group, time });
@@ -196,10 +196,10 @@ impl Operation {
     /// Call it after reading. It fails if the group, or the catalog, has forgotten something of that time.
     pub(super) async fn check_part_was_whole(&self, part: &GroupPart, is_first: bool) -> Result<(), Cause> {
         let &GroupPart { ref route, group, time } = part;
-        if self.worker.may_be_successor_since(group, route.entry().id, time) {
-            self.worker.check_listed_at(group, time).await?;
+        if self.operation.worker.may_be_successor_since(group, route.entry().id, time) {
+            self.operation.worker.check_listed_at(group, time).await?;
         }
-        let ddl = Ddl::of(&self.worker);
+        let ddl = self.worker();
         if time < ddl.reconcile(GroupId::CATALOG).await?.max(ddl.reconcile(group).await?) {
             let message = "an operator has vouched for a disk since this snapshot was taken";
             return Err(Cause::new(Code::SnapshotUnavailable, message));
@@ -214,17 +214,17 @@ impl Operation {
     /// And one at which a collection was being dropped, unless its groups had been told before: a listing leaves it out, but
     /// they may have gone on serving it. All of this holds only for the entries that match `filter`.
     pub(super) async fn settled_time(&self, filter: RawDocumentBuf) -> Result<Timestamp, Cause> {
-        let (mut doubts, mut told, deadline) = (0, BTreeSet::new(), self.worker.now().instant + DOUBTING_MAX);
+        let (mut doubts, mut told, deadline) = (0, BTreeSet::new(), self.operation.worker.now().instant + DOUBTING_MAX);
         'pick: loop {
             let time = self.latest_time().await?;
             let entries = self.entries_at(time, filter.clone()).await?;
             let is_untold = |entry: &&CollectionEntry| doomed_by(entry).is_some_and(|id| !told.contains(&id));
             let untold = Vec::from_iter(entries.iter().filter(is_untold));
-            Ddl::of(&self.worker).tell_of_drops(untold.iter().copied()).await?;
+            self.worker().tell_of_drops(untold.iter().copied()).await?;
             told = entries.iter().filter_map(doomed_by).collect();
-            if Ddl::of(&self.worker).settle_empty_provisional(&entries, time).await? || !untold.is_empty() {
+            if self.worker().settle_empty_provisional(&entries, time).await? || !untold.is_empty() {
                 doubts += 1;
-                if doubts >= DOUBTS_MAX && self.worker.now().instant >= deadline {
+                if doubts >= DOUBTS_MAX && self.operation.worker.now().instant >= deadline {
                     let message =
                         "found no moment at which no collection was being dropped, or made and emptied: try again";
                     return Err(Cause::new(Code::SnapshotUnavailable, message));
@@ -239,16 +239,21 @@ impl Operation {
                 };
                 let entry = if entry.is_abridged { self.entry_at(time, &entry.namespace).await? } else { entry };
                 // After this read, the donor can choose only a later time.
-                self.read_nothing(donor, ReadTime::At(time)).await?;
-                let held = Ddl::of(&self.worker).holding(donor, entry.id).await?;
+                self.operation.read_nothing(donor, ReadTime::At(time)).await?;
+                let held = self.worker().holding(donor, entry.id).await?;
                 // With no holding, it may have chosen and then dropped the collection.
                 let is_current = match held {
                     Some(held) => held.collection.version <= entry.version,
-                    None => self.worker.load_route(&entry.namespace).await?.is_some_and(|now| *now.entry() == entry),
+                    None => self
+                        .operation
+                        .worker
+                        .load_route(&entry.namespace)
+                        .await?
+                        .is_some_and(|now| *now.entry() == entry),
                 };
                 if !is_current {
-                    Ddl::of(&self.worker).settle_turn(&entry, None).await?;
-                    Ddl::of(&self.worker).load_finished(&entry.namespace).await?;
+                    self.worker().settle_turn(&entry, None).await?;
+                    self.worker().load_finished(&entry.namespace).await?;
                     continue 'pick;
                 }
             }
@@ -261,29 +266,32 @@ impl Operation {
         time: Timestamp,
         filter: RawDocumentBuf,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        self.worker.read_entries_at(Some(time), filter).await
+        self.operation.worker.read_entries_at(Some(time), filter).await
     }
 
     /// It is never abridged.
     pub(super) async fn entry_at(&self, time: Timestamp, namespace: &str) -> Result<CollectionEntry, Cause> {
-        let found =
-            self.worker.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
+        let found = self
+            .operation
+            .worker
+            .read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time)
+            .await?;
         CollectionEntry::from_document(trusted(found.first().ok_or_else(|| missing(namespace))?))
     }
 
     /// A commit's time is the latest of its groups' clocks, so the latest of all clocks covers every commit.
     pub(super) async fn latest_time(&self) -> Result<Timestamp, Cause> {
-        let fresh = ReadTime::Fresh { floor: self.worker.floor() };
-        let groups = self.worker.load_groups().await?;
-        try_join_all(groups.iter().map(|group| self.read_nothing(group.id, fresh))).await?;
+        let fresh = ReadTime::Fresh { floor: self.operation.worker.floor() };
+        let groups = self.operation.worker.load_groups().await?;
+        try_join_all(groups.iter().map(|group| self.operation.read_nothing(group.id, fresh))).await?;
         for group in groups.iter().map(|group| group.id).chain([GroupId::CATALOG]) {
-            self.worker.observe_time(Ddl::of(&self.worker).reconcile(group).await?);
+            self.operation.worker.observe_time(self.worker().reconcile(group).await?);
         }
-        Ok(self.worker.tick())
+        Ok(self.operation.worker.tick())
     }
 
     pub(super) fn snapshot_time(&self) -> Result<Timestamp, Cause> {
-        match self.scope {
+        match self.operation.scope {
             Scope::Snapshot(Some(time)) => Ok(time),
             _ => Err(Cause::new(Code::InvalidOptions, "this needs read concern snapshot, with atClusterTime")),
         }

@@ -13,10 +13,10 @@ use waybill_protocol::{
     Change, ClusterMode, Document, GroupId, ModeKind, Query, Target, Term, VersionGate, Writer, request,
 };
 
-use super::Admin;
+use super::{Admin, AdminCommand};
 use crate::ddl::in_use;
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, Operations, perform};
+use crate::operation::{Operations, perform};
 use crate::routing::catalog_update;
 use crate::write::Applied;
 
@@ -134,24 +134,25 @@ impl Admin {
     }
 }
 
-impl Operation {
+impl AdminCommand<'_> {
     /// From here on, this command changes the catalog only while the cluster's mode admits the writer.
     pub fn write_as(&mut self, writer: Writer) {
-        self.worker = Operations::of(&self.worker.writing_as(writer));
+        self.operation.worker = Operations::of(&self.operation.worker.writing_as(writer));
     }
 
     pub async fn current_mode(&mut self) -> Result<ClusterMode> {
-        perform!(self, self.worker.cluster_mode())
+        perform!(self.operation, self.operation.worker.cluster_mode())
     }
 
     /// Comes before each drop that a stopped source takes. The first stores the time, by which a standby that has yet to drain the source
     /// tells these drops from its applications'.
     pub async fn note_emptying(&mut self, stopped: ClusterMode) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
-            let time = self.worker.tick();
+        self.operation.read_only = false;
+        perform!(self.operation, async {
+            let time = self.operation.worker.tick();
             let after = bson::Timestamp { time: time.seconds(), increment: time.increment() };
-            self.worker
+            self.operation
+                .worker
                 .insert_in_catalog(Settings, rawdoc! { "_id": emptying_id(stopped), "after": after })
                 .await
                 .map(drop)
@@ -160,9 +161,9 @@ impl Operation {
 
     /// Changes the mode from the one with the serial `from`, and returns once every group has the new one. It may be repeated.
     pub async fn change_cluster_mode(&mut self, from: u64, to: ClusterMode) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
-            let admin = Admin::of(&self.worker);
+        self.operation.read_only = false;
+        perform!(self.operation, async {
+            let admin = self.worker();
             if !admin.is_open(VersionGate::STANDBYS).await? {
                 let message = "a standby needs both clusters to have a group, and their upgrades to be finalised";
                 return Err(Cause::new(Code::IllegalOperation, message));
@@ -185,8 +186,8 @@ impl Operation {
 
     /// A number that rises whenever a group is lost, or has an old disk vouched for. A standby then lacks some of what it had applied.
     pub async fn count_damage(&mut self) -> Result<u64> {
-        perform!(self, async {
-            let worker = &self.worker;
+        perform!(self.operation, async {
+            let worker = &self.operation.worker;
             let groups = Vec::from_iter(worker.load_groups().await?.iter().map(|it| it.id).chain([GroupId::CATALOG]));
             // Their answers give their terms. One that is silent is judged by the last that this router has heard.
             let probes = worker.call_each(&groups, |_| request::FreshnessProbe).all();
@@ -198,10 +199,10 @@ impl Operation {
 
     /// One page of those whose `_id`s begin with `prefix` and are above `after`. It is empty at the end.
     pub async fn list_standby_records(&mut self, prefix: &str, after: &str) -> Result<Vec<Document>> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let range = rawdoc! { "$gte": checked(prefix)?, "$gt": after, "$lt": format!("{prefix}\u{10FFFF}") };
             let (mut page, mut bytes) =
-                (self.worker.read_catalog_page(Settings, rawdoc! { "_id": range }, PAGE_RECORDS).await?, 0);
+                (self.operation.worker.read_catalog_page(Settings, rawdoc! { "_id": range }, PAGE_RECORDS).await?, 0);
             page.retain(|record| {
                 let before = bytes;
                 bytes += record.len();
@@ -213,8 +214,8 @@ impl Operation {
 
     /// Only in a transaction. One that has a `step` replaces only the record of the step before.
     pub async fn change_standby_records(&mut self, follower: u64, kept: &[Document], forgotten: &[&str]) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let mut changes = Vec::new();
             for id in forgotten {
                 let filter = rawdoc! { "_id": checked(id)? }.into_bytes().into();
@@ -229,7 +230,7 @@ impl Operation {
                     .for_each(|step| filter.append(cstr!("step"), step.saturating_sub(1)));
                 changes.push(upsert(filter, record.to_owned()));
             }
-            for result in self.write_catalog_as(Writer::Follower(follower), Settings, changes).await? {
+            for result in self.operation.write_catalog_as(Writer::Follower(follower), Settings, changes).await? {
                 Applied::from_result(result).map_err(|cause| match cause.code {
                     Code::DuplicateKey => {
                         Cause::new(Code::FollowerFenced, "the standby is not at the step before this")

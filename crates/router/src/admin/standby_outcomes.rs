@@ -9,9 +9,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Bitmap, Document, Outcomes, Writer};
 
+use super::AdminCommand;
 use super::standby::upsert;
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, Scope, perform};
+use crate::operation::{Scope, perform};
 use crate::replays::{OUTCOMES, WRITES_IN_FLIGHT_MAX, block_to_document, blocks_in};
 use crate::write::Applied;
 
@@ -20,25 +21,25 @@ const SETTLED_AT_ONCE: u64 = 500;
 /// It will be `certain` once its copy is in place.
 const AWAITS_COPY: &bson::raw::CStr = cstr!("awaitsCopy");
 
-impl Operation {
+impl AdminCommand<'_> {
     /// Each document has one block, whose numbers are added to the stored one with its `_id`.
     pub async fn merge_standby_outcomes(&mut self, follower: u64, documents: Vec<Document>) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let merge = async {
                 for some in documents.chunks(MERGED_AT_ONCE) {
                     while !self.try_to_merge(Writer::Follower(follower), some).await? {}
                 }
                 Ok(())
             };
-            self.worker.storing_blocks(&documents, merge).await
+            self.operation.worker.storing_blocks(&documents, merge).await
         })
     }
 
     /// False if someone else has changed one of them meanwhile.
     async fn try_to_merge(&self, writer: Writer, documents: &[Document]) -> Result<bool, Cause> {
         let ids = documents.iter().map(|it| id_of(trusted(it))).collect::<Result<RawArrayBuf, _>>()?;
-        let found = self.worker.read_catalog(OUTCOMES, rawdoc! { "_id": { "$in": ids } }).await?;
+        let found = self.operation.worker.read_catalog(OUTCOMES, rawdoc! { "_id": { "$in": ids } }).await?;
         let found = found.iter().map(|it| Ok((id_of(trusted(it))?, it))).collect::<Result<BTreeMap<_, _>, Cause>>()?;
         let mut changes = Vec::new();
         for document in documents {
@@ -60,7 +61,7 @@ impl Operation {
             changes.push(upsert(filter, merged));
         }
         let mut has_all = true;
-        for result in self.worker.operation(Scope::Plain).write_catalog_as(writer, OUTCOMES, changes).await? {
+        for result in self.operation.worker.operation(Scope::Plain).write_catalog_as(writer, OUTCOMES, changes).await? {
             match Applied::from_result(result) {
                 Err(cause) if cause.code == Code::DuplicateKey => has_all = false,
                 applied => _ = applied?,
@@ -71,23 +72,23 @@ impl Operation {
 
     /// For a copy that has been put in place: makes one page of its outcomes certain, and deletes other copies'. Gives where to go on.
     pub async fn settle_standby_outcomes(&mut self, follower: u64, copy: &str, after: &str) -> Result<Option<String>> {
-        self.read_only = false;
+        self.operation.read_only = false;
         self.write_as(Writer::Follower(follower));
-        perform!(self, async {
+        perform!(self.operation, async {
             let unsettled = rawdoc! {
                 "_id": { "$gt": after },
                 "copy": { "$exists": true },
                 "$or": [{ "copy": { "$ne": copy } }, { (AWAITS_COPY): true }],
             };
-            let page = self.worker.read_catalog_page(OUTCOMES, unsettled, SETTLED_AT_ONCE).await?;
+            let page = self.operation.worker.read_catalog_page(OUTCOMES, unsettled, SETTLED_AT_ONCE).await?;
             let settle = async |outcome: &Document| {
                 let filter = rawdoc! { "_id": id_of(trusted(outcome))? };
                 if trusted(outcome).get_str("copy")? != copy {
-                    return self.worker.delete_from_catalog(OUTCOMES, filter).await.map(drop);
+                    return self.operation.worker.delete_from_catalog(OUTCOMES, filter).await.map(drop);
                 }
                 let mut certain = without(trusted(outcome), &["certain", AWAITS_COPY.as_str()]);
                 certain.append(cstr!("certain"), true);
-                self.worker.replace_in_catalog(OUTCOMES, filter, certain).await.map(drop)
+                self.operation.worker.replace_in_catalog(OUTCOMES, filter, certain).await.map(drop)
             };
             stream::iter(&page).map(settle).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
             page.last().map(|last| id_of(trusted(last)).map(str::to_owned)).transpose()

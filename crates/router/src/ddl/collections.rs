@@ -10,12 +10,12 @@ use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
 use super::describe::CollectionInfo;
 use super::global::Builder;
 use super::provisional::IfProvisional;
-use super::{Ddl, unfinished};
+use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform_noted};
+use crate::operation::perform_noted;
 use crate::routing::check_not_view;
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Whether it was created, rather than there already.
     pub async fn create_collection(&mut self, namespace: &str) -> Result<bool> {
         self.change(namespace, async |worker, namespace| Ok(worker.create_with(namespace, &Ok).await?.1)).await
@@ -37,8 +37,8 @@ impl Operation {
         options: Document,
         define: fn(CollectionEntry, &RawDocument) -> Result<CollectionEntry, Cause>,
     ) -> Result<()> {
-        if self.transaction().is_some() {
-            return perform_noted!(self, self.create_in_transaction(namespace, &options));
+        if self.operation.transaction().is_some() {
+            return perform_noted!(self.operation, self.create_in_transaction(namespace, &options));
         }
         self.change(namespace, async move |worker, namespace| {
             let options = trusted(&options);

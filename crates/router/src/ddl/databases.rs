@@ -18,9 +18,8 @@ use waybill_document::trusted;
 use waybill_protocol::Document;
 
 use super::describe::in_use;
-use super::{Ddl, unfinished};
+use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
 
 pub(crate) struct DatabaseDrop {
     pub(crate) number: i64,
@@ -28,7 +27,7 @@ pub(crate) struct DatabaseDrop {
     round: i64,
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     pub async fn drop_database(&mut self, database: &str) -> Result<()> {
         self.change(database, async |worker, database| {
             // Or it could yet drop a collection that has been renamed out of the database, and comes back afterwards.

@@ -8,9 +8,9 @@ use waybill_catalog::{Buckets, CollectionEntry, GroupEntry, Stage, SystemCollect
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
-use super::Ddl;
+use super::{Ddl, DdlCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 
 /// How many drops and renames a listing helps along at once.
 const CHANGES_AT_ONCE: usize = 32;
@@ -95,16 +95,16 @@ impl CollectionInfo {
     }
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Fresh from the catalog, as are the lists.
     pub async fn describe_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
-        perform!(self, async {
-            let route = match Ddl::of(&self.worker).load_existing(namespace).await {
+        perform!(self.operation, async {
+            let route = match self.worker().load_existing(namespace).await {
                 Err(cause) if cause.code == Code::NamespaceNotFound => return Ok(None),
                 route => route?,
             };
-            Ddl::of(&self.worker).resume_index_builds(route.entry());
-            Ddl::of(&self.worker).tell_rules(route.entry()).await?;
+            self.worker().resume_index_builds(route.entry());
+            self.worker().tell_rules(route.entry()).await?;
             CollectionInfo::of(route.entry()).map(Some)
         })
     }
@@ -116,14 +116,14 @@ impl Operation {
     /// Of one database, or of all. Clients are shown options only from a list of the first kind, so the second does not
     /// wait until the groups enforce them.
     pub async fn list_contents(&mut self, database: Option<&str>) -> Result<Contents> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let mut contents = Contents::default();
-            for entry in Ddl::of(&self.worker).list_existing(database).await? {
+            for entry in self.worker().list_existing(database).await? {
                 if entry.view_source().is_some() {
                     contents.views.push((entry.namespace.clone(), entry.view()));
                     continue;
                 } else if database.is_some() {
-                    Ddl::of(&self.worker).tell_rules(&entry).await?;
+                    self.worker().tell_rules(&entry).await?;
                 }
                 contents.collections.push(CollectionInfo::of(&entry)?);
             }
@@ -132,12 +132,12 @@ impl Operation {
     }
 
     pub async fn list_names(&mut self, database: &str) -> Result<Names> {
-        perform!(self, async { Ddl::of(&self.worker).list_names(Some(database)).await })
+        perform!(self.operation, async { self.worker().list_names(Some(database)).await })
     }
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
-        perform!(self, async {
-            let Names { collections, views, .. } = Ddl::of(&self.worker).list_names(None).await?;
+        perform!(self.operation, async {
+            let Names { collections, views, .. } = self.worker().list_names(None).await?;
             let names: BTreeSet<_> = collections.iter().chain(&views).map(|name| database_of(name)).collect();
             Ok(names.into_iter().map(str::to_owned).collect())
         })

@@ -14,9 +14,8 @@ use waybill_document::{Code, IndexSpec, field, trusted};
 use waybill_protocol::{Document, Query, SessionId};
 
 use super::provisional::IfProvisional;
-use super::{Ddl, IndexesCreated};
+use super::{Ddl, DdlCommand, IndexesCreated};
 use crate::error::Cause;
-use crate::operation::Operation;
 use crate::routing::replaced;
 use crate::write::WriteOp;
 
@@ -26,7 +25,7 @@ const CREATOR_PAUSE: Duration = Duration::from_millis(20);
 
 type Define<'a> = &'a dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>;
 
-impl Operation {
+impl DdlCommand<'_> {
     pub(super) async fn create_in_transaction(&mut self, namespace: &str, options: &Document) -> Result<(), Cause> {
         if let Some(kind) = ["capped", "timeseries"].into_iter().find(|kind| field(trusted(options), kind).is_some()) {
             return Err(refusal(format!("Cannot create a {kind} collection in a transaction")));
@@ -49,17 +48,17 @@ impl Operation {
                 .map_or(new.clone(), |it| CollectionEntry { revision: new.revision, ..it }))
         };
         let (route, created_collection) = self.find_or_define(namespace, &define).await?;
-        let (entry, worker) = (route.entry(), Ddl::of(&self.worker));
+        let (entry, worker) = (route.entry(), self.worker());
         let count = |entry: &CollectionEntry| entry.secondary_indexes().len() + 1;
         let indexes_before = if created_collection { 1 } else { count(entry) };
         let Some(next) = entry.with_empty_indexes(specs)? else {
             // Once it has written there, the group aborts it at any change. Until then only its router can notice one.
-            if let Some(transaction) = self.transaction_mut().filter(|_| !created_collection) {
+            if let Some(transaction) = self.operation.transaction_mut().filter(|_| !created_collection) {
                 transaction.relied_on.push((route.clone(), specs.to_vec()));
             }
             return Ok(IndexesCreated { created_collection, indexes_before, indexes_after: count(entry) });
         };
-        if entry.creator != self.transaction_id() || self.has_documents(namespace).await? {
+        if entry.creator != self.operation.transaction_id() || self.has_documents(namespace).await? {
             return Err(refusal(format!(
                 "Cannot create new indexes on {namespace} in a transaction, unless it is empty, and that transaction's \
                  create or createIndexes made it"
@@ -76,15 +75,17 @@ impl Operation {
     /// The collection as this transaction sees it, and whether this call made it.
     async fn find_or_define(&mut self, namespace: &str, define: Define<'_>) -> Result<(Arc<Route>, bool), Cause> {
         check_namespace(namespace)?;
-        let (worker, creator) = (Ddl::of(&self.worker), self.transaction_id());
+        let (worker, creator) = (self.worker(), self.operation.transaction_id());
         loop {
             let found = worker.load_or_vacancy(namespace, IfProvisional::Ask).await?;
             let entry = found.entry();
             match entry.stage {
-                Stage::Provisional if !self.has_made(entry) => worker.await_creator(&found, self.session).await?,
+                Stage::Provisional if !self.has_made(entry) => {
+                    worker.await_creator(&found, self.operation.session).await?
+                }
                 Stage::Dropped => {
                     // If the name was freed after the snapshot, this fails and leaves it free for the rerun.
-                    self.route(namespace, false).await?;
+                    self.operation.route(namespace, false).await?;
                     let prepare = |new| Ok(CollectionEntry { stage: Stage::Provisional, creator, ..define(new)? });
                     if let Some(entry) = worker.create_over(entry, &prepare).await? {
                         self.write_placeholder(&entry).await?;
@@ -97,22 +98,22 @@ impl Operation {
     }
 
     fn has_made(&self, entry: &CollectionEntry) -> bool {
-        self.transaction().is_some_and(|it| it.new_collections.contains(&entry.id))
+        self.operation.transaction().is_some_and(|it| it.new_collections.contains(&entry.id))
     }
 
     async fn has_documents(&mut self, namespace: &str) -> Result<bool, Cause> {
-        let count = self.count(namespace, matching(rawdoc! {}), 0, Some(1)).await;
+        let count = self.operation.count(namespace, matching(rawdoc! {}), 0, Some(1)).await;
         Ok(count.map_err(|error| error.cause)? > 0)
     }
 
     async fn write_placeholder(&mut self, entry: &CollectionEntry) -> Result<(), Cause> {
         let query = matching(rawdoc! { "_id": null });
         let writes = vec![WriteOp::Insert(query.filter.clone()), WriteOp::Delete { query, multi: false, image: false }];
-        self.write_options.unvalidated = true;
-        let outcomes = Box::pin(self.write_batch(&entry.namespace, writes, true)).await?;
+        self.operation.write_options.unvalidated = true;
+        let outcomes = Box::pin(self.operation.write_batch(&entry.namespace, writes, true)).await?;
         outcomes.into_iter().try_for_each(|outcome| outcome.result.map(drop))?;
         // If the name was taken meanwhile, those went to another collection.
-        match self.route(&entry.namespace, false).await? {
+        match self.operation.route(&entry.namespace, false).await? {
             Some(route) if route.entry().id == entry.id => Ok(()),
             _ => Err(replaced(&entry.namespace)),
         }

@@ -10,9 +10,9 @@ use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, VersionGate, Writer, request};
 
 use super::global::Builder;
-use super::{Chore, Ddl, unfinished};
+use super::{Chore, Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result, is_outage};
-use crate::operation::{Operation, perform_noted};
+use crate::operation::perform_noted;
 use crate::runtime::try_join_all;
 
 /// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
@@ -26,13 +26,13 @@ pub struct IndexesCreated {
     pub indexes_after: usize,
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Checks the specifications, creates the collection if need be, and returns when the indexes are built.
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
-        if self.transaction().is_some() {
-            return perform_noted!(self, async {
-                Ddl::of(&self.worker).check_lifetimes(&specs)?;
-                let specs = Ddl::of(&self.worker).new_indexes(&specs).await?;
+        if self.operation.transaction().is_some() {
+            return perform_noted!(self.operation, async {
+                self.worker().check_lifetimes(&specs)?;
+                let specs = self.worker().new_indexes(&specs).await?;
                 self.index_in_transaction(namespace, &specs).await
             });
         }

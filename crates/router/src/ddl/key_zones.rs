@@ -14,16 +14,16 @@ use waybill_document::Code;
 use waybill_protocol::{Document, GroupId, KeyZones, VersionGate, request};
 
 use super::global::Builder;
-use super::{Ddl, unfinished};
+use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::routing::catalog_update;
 
 const NAME_BYTES_MAX: usize = 128;
 /// That one group has ever been in. Every listing of the groups reads them.
 const ZONES_MAX: usize = 1000;
 
-impl Operation {
+impl DdlCommand<'_> {
     pub async fn add_group_to_key_zone(&mut self, group: &str, zone: &str) -> Result<()> {
         let group = group.to_owned();
         self.change(zone, async move |worker, zone| {
@@ -103,8 +103,8 @@ impl Operation {
     }
 
     pub async fn set_collection_balancing(&mut self, namespace: &str, is_on: bool) -> Result<()> {
-        perform!(self, async {
-            let route = Ddl::of(&self.worker).load_existing(namespace).await?;
+        perform!(self.operation, async {
+            let route = self.worker().load_existing(namespace).await?;
             let unsharded = || Cause::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded"));
             route.shard_key().map(drop).ok_or_else(unsharded)
         })?;
@@ -119,11 +119,13 @@ impl Operation {
         };
         let mut update = rawdoc! { "$inc": { "revision": 1_i64 } };
         update.append(if is_on { cstr!("$unset") } else { cstr!("$set") }, rawdoc! { "noBalance": true });
-        let applied = perform!(self, async {
-            let worker = Ddl::of(&self.worker);
+        let applied = perform!(self.operation, async {
+            let worker = self.worker();
             while worker.adopt_unless_reconciled(namespace).await? {}
             worker.load_ready(namespace).await?;
-            self.write_catalog_once(SystemCollection::Collections, catalog_update(filter, update, false)).await
+            self.operation
+                .write_catalog_once(SystemCollection::Collections, catalog_update(filter, update, false))
+                .await
         })?;
         self.change(namespace, async move |worker, namespace| {
             if let Some(route) = worker.load_ready(namespace).await?.filter(|it| it.entry().is_balancing_off) {

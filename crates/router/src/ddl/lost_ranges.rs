@@ -20,9 +20,9 @@ use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
 
-use super::Ddl;
+use super::{Ddl, DdlCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 
 const PREFIX: &str = LostRanges::RECORD_PREFIX;
 const KEPT: &str = "deletionsKept";
@@ -45,12 +45,12 @@ pub struct Loss {
     pub kept_from: Option<Timestamp>,
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Those of collections that still exist.
     pub async fn list_losses(&mut self, group: &str) -> Result<Vec<Loss>> {
-        perform!(self, async {
+        perform!(self.operation, async {
             let id = GroupEntry::id_of(group)?;
-            let listed = self.worker.load_groups().await?.into_iter().find(|it| it.id == id);
+            let listed = self.operation.worker.load_groups().await?.into_iter().find(|it| it.id == id);
             if listed.as_ref().is_some_and(|it| it.joining || it.losses == 0) {
                 let message = format!("no loss of {group} has been accepted: first run addShard with acceptDataLoss");
                 return Err(Cause::new(Code::IllegalOperation, message));
@@ -58,11 +58,12 @@ impl Operation {
             // A successor may since have been removed.
             let accepted = i64::from(listed.map_or(u32::MAX, |it| it.losses));
             let records = self
+                .operation
                 .worker
                 .read_catalog(Counters, rawdoc! { "_id": ids_of_records(group), "loss": { "$lte": accepted } })
                 .await?;
-            let (entries, mut losses) = (Ddl::of(&self.worker).list_entries(None).await?, Vec::new());
-            let kept = Ddl::of(&self.worker).deletions_kept_from().await?;
+            let (entries, mut losses) = (self.worker().list_entries(None).await?, Vec::new());
+            let kept = self.worker().deletions_kept_from().await?;
             for record in records {
                 let collection = trusted(&record).get_i64("collection")?;
                 if let Some(entry) = entries.iter().find(|it| i64::from(it.id.0) == collection && !it.is_temporary) {
@@ -77,20 +78,20 @@ impl Operation {
 
     /// Notes how far a restore has come with one of its files. The count never falls, so a late copy does no harm.
     pub async fn note_loss_restored(&mut self, record: &str, file: &str, documents: i64) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
+        self.operation.read_only = false;
+        perform!(self.operation, async {
             let mut count = RawDocumentBuf::new();
             count.append(CString::try_from(format!("progress.{file}"))?, documents);
             let raise = rawdoc! { "$max": count };
             let is_noted = record.starts_with(PREFIX)
-                && self.worker.replace_in_catalog(Counters, rawdoc! { "_id": record }, raise).await?;
+                && self.operation.worker.replace_in_catalog(Counters, rawdoc! { "_id": record }, raise).await?;
             is_noted.then_some(()).ok_or_else(|| Cause::new(Code::BadValue, "no such loss is on record"))
         })
     }
 
     /// For a group whose every loss has been made good.
     pub async fn release_deletions(&mut self, group: &str) -> Result<()> {
-        self.configure_change_streams(|settings| _ = settings.consumers.remove(&consumer_for(group))).await
+        self.operation.configure_change_streams(|settings| _ = settings.consumers.remove(&consumer_for(group))).await
     }
 
     /// The same through renames, and different for every other collection of any cluster: `CLUSTER.ID`.
@@ -101,7 +102,7 @@ impl Operation {
     /// Known once the catalog has been read.
     pub fn cluster_id(&self) -> Result<ObjectId, Cause> {
         let mut bytes = [0; 12];
-        bytes[4..].copy_from_slice(&Ddl::of(&self.worker).cluster()?.0.to_be_bytes());
+        bytes[4..].copy_from_slice(&self.worker().cluster()?.0.to_be_bytes());
         Ok(ObjectId::from_bytes(bytes))
     }
 }

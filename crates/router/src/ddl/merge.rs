@@ -9,21 +9,21 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Collation, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
-use super::Ddl;
+use super::DdlCommand;
 use super::output::BATCH_BYTES;
 use crate::error::Cause;
-use crate::operation::Operation;
 use crate::read::{Aggregation, shared};
 use crate::write::{ResultBudget, WriteOp};
 
-impl Operation {
+impl DdlCommand<'_> {
     pub(super) async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
         let on = self.fields_to_match_on(merge).await?;
         while let Some(mut batch) = self.next_results(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
                 if on.paths.iter().any(|path| path == "_id") {
                     *result = shared(
-                        storable(trusted(result), || ObjectId::from_bytes(self.worker.object_id()))?.into_owned(),
+                        storable(trusted(result), || ObjectId::from_bytes(self.operation.worker.object_id()))?
+                            .into_owned(),
                     );
                 }
             }
@@ -32,23 +32,23 @@ impl Operation {
             }
             self.merge_batch(merge, &on, &batch).await?;
         }
-        self.check_no_write_lost().await
+        self.operation.check_no_write_lost().await
     }
 
     /// As `identifying_fields`. A refusal needs the catalog, which is the first to know that an index has been built.
     /// So does an index whose transaction may not have committed.
     async fn fields_to_match_on(&self, merge: &Merge) -> Result<MergeKey, Cause> {
-        let (route, asked) = (self.part().current_route(&merge.namespace).await?, merge.on.as_deref());
+        let (route, asked) = (self.operation.part().current_route(&merge.namespace).await?, merge.on.as_deref());
         match identifying_fields(route.as_deref(), asked) {
             Ok(fields) if route.is_none_or(|route| route.entry().creator.is_none()) => Ok(fields),
-            _ => identifying_fields(Ddl::of(&self.worker).load_ready(&merge.namespace).await?.as_deref(), asked),
+            _ => identifying_fields(self.worker().load_ready(&merge.namespace).await?.as_deref(), asked),
         }
     }
 
     async fn merge_batch(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
         // Unless an index spans groups, any shard key is among the fields that are matched on.
         let ordered = on.is_spanned || on.may_be_changed_by(merge);
-        let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
+        let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.operation.worker.pacer());
         for (count, result) in (1..).zip(batch) {
             let write = on.write_for(merge, result)?;
             // A pipeline's statement can be far larger than its result.
@@ -71,8 +71,8 @@ impl Operation {
     /// Runs the writes, and fails if any does. An insert counts as a match.
     async fn all_match(&mut self, merge: &Merge, writes: Vec<WriteOp>, ordered: bool) -> Result<bool, Cause> {
         // No reply lists the `_id`s that were upserted.
-        self.result_budget = ResultBudget::default();
-        let outcomes = self.write(&merge.namespace, writes, ordered).await?;
+        self.operation.result_budget = ResultBudget::default();
+        let outcomes = self.operation.write(&merge.namespace, writes, ordered).await?;
         outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome.result?.matched > 0 && all))
     }
 }

@@ -59,8 +59,8 @@ use self::views::Renewals;
 pub use self::views::ViewChange;
 use self::vouching::Reconciliations;
 use crate::error::{Cause, Result};
-use crate::handle::{handle, own_state};
-use crate::operation::{Operation, Operations, perform};
+use crate::handle::{command, handle, own_state};
+use crate::operation::{Operations, perform};
 use crate::runtime::Chores;
 use crate::stats::{Counter, Stats};
 
@@ -69,6 +69,11 @@ handle! {
     Ddl after Operations
 }
 own_state!(Ddl in ddl);
+
+command! {
+    /// An `Operation` that reads or changes the catalog, or moves a range.
+    DdlCommand through Ddl
+}
 
 #[derive(Default)]
 pub(crate) struct Shared {
@@ -108,16 +113,16 @@ enum Chore {
     FillGlobalIndex(CollectionId, IndexId),
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     /// The change carries on if the client leaves, so that others seldom have to finish it.
     pub(crate) async fn change<T: 'static>(
         &mut self,
         name: &str,
         change: impl AsyncFnOnce(&Ddl, &str) -> Result<T, Cause> + 'static,
     ) -> Result<T> {
-        self.read_only = false;
-        let (worker, name) = (Ddl::of(&self.worker), name.to_owned());
-        perform!(self, self.worker.uninterrupted(async move { change(&worker, &name).await }))
+        self.operation.read_only = false;
+        let (worker, name) = (self.worker(), name.to_owned());
+        perform!(self.operation, self.operation.worker.uninterrupted(async move { change(&worker, &name).await }))
     }
 }
 

@@ -10,10 +10,9 @@ use waybill_catalog::CollectionEntry;
 use waybill_document::{Cap, Code, IndexSpec, trusted};
 use waybill_protocol::Document;
 
-use super::Ddl;
 use super::describe::CollectionInfo;
+use super::{Ddl, DdlCommand};
 use crate::error::{Cause, is_outage};
-use crate::operation::Operation;
 use crate::read::{Aggregation, shared};
 use crate::write::WriteOp;
 
@@ -55,13 +54,13 @@ impl Definition {
     }
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     pub(super) async fn replace_with(&mut self, mut results: Aggregation, namespace: &str) -> Result<(), Cause> {
         let database = namespace.split('.').next().unwrap_or_default();
         let definition = Definition::of(self.describe_collection(namespace).await?)?;
         self.drop_abandoned(database).await?;
-        let id = ObjectId::from_bytes(self.worker.object_id());
-        let temporary = Rc::new(Temporary(Ddl::of(&self.worker), format!("{database}.{TEMPORARY}{id}")));
+        let id = ObjectId::from_bytes(self.operation.worker.object_id());
+        let temporary = Rc::new(Temporary(self.worker(), format!("{database}.{TEMPORARY}{id}")));
         let (held, options) = (temporary.clone(), definition.options.clone());
         let again = |index: &Document| shared(IndexSpec::to_make_again(trusted(index), trusted(&options)));
         let indexes: Vec<_> = definition.indexes.iter().map(again).collect();
@@ -75,7 +74,8 @@ impl Operation {
         };
         let made = self.change(&temporary.1, create).await?;
         while let Some(batch) = self.next_results(&mut results).await? {
-            let outcomes = self.write(&temporary.1, batch.into_iter().map(WriteOp::Insert).collect(), true).await?;
+            let outcomes =
+                self.operation.write(&temporary.1, batch.into_iter().map(WriteOp::Insert).collect(), true).await?;
             outcomes.into_iter().try_for_each(|outcome| outcome.result.map(drop))?;
         }
         let replace = async move |worker: &Ddl, namespace: &str| {
@@ -98,23 +98,22 @@ impl Operation {
     }
 
     async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
-        for CollectionEntry { namespace, is_temporary, .. } in
-            Ddl::of(&self.worker).list_entries(Some(database)).await?
-        {
+        for CollectionEntry { namespace, is_temporary, .. } in self.worker().list_entries(Some(database)).await? {
             let Some(id) = temporary_id(&namespace).filter(|_| is_temporary) else { continue };
-            let age = self.worker.agreed_time().await?.to_unix().as_millis() as i64 - id.timestamp().timestamp_millis();
+            let age = self.operation.worker.agreed_time().await?.to_unix().as_millis() as i64
+                - id.timestamp().timestamp_millis();
             if age > TEMPORARY_LIFETIME.as_millis() as i64 {
-                Ddl::of(&self.worker).drop_if(&namespace, |entry| entry.is_temporary).await?;
+                self.worker().drop_if(&namespace, |entry| entry.is_temporary).await?;
             }
         }
         Ok(())
     }
 
     pub(super) async fn next_results(&mut self, results: &mut Aggregation) -> Result<Option<Vec<Document>>, Cause> {
-        let (mut batch, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
+        let (mut batch, mut bytes, mut pacer) = (Vec::new(), 0, self.operation.worker.pacer());
         while batch.len() < BATCH_DOCUMENTS
             && bytes < BATCH_BYTES
-            && let Some(result) = results.next(self, &mut pacer).await?
+            && let Some(result) = results.next(self.operation, &mut pacer).await?
         {
             bytes += result.len();
             batch.push(result);

@@ -4,22 +4,26 @@ use bson::rawdoc;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, STAGING_DATABASE, SystemCollection};
 
+use super::DdlCommand;
 use crate::error::Result;
-use crate::operation::{Operation, Operations, perform};
+use crate::operation::{Operations, perform};
 use crate::routing::{Permit, counter_of};
 
 const REVISIONS_AT_ONCE: usize = 32;
 
-impl Operation {
+impl DdlCommand<'_> {
     /// The number of the database's current permit.
     pub async fn permit_number(&mut self, database: &str) -> Result<u64> {
-        perform!(self, self.worker.permit_number(database))
+        perform!(self.operation, self.operation.worker.permit_number(database))
     }
 
     pub async fn revoke_permit(&mut self, database: &str) -> Result<()> {
-        self.read_only = false;
+        self.operation.read_only = false;
         let raise = rawdoc! { "$inc": { "used": 1_i64 } };
-        perform!(self, self.worker.upsert_in_catalog(SystemCollection::Counters, counter_of(database), raise))
+        perform!(
+            self.operation,
+            self.operation.worker.upsert_in_catalog(SystemCollection::Counters, counter_of(database), raise)
+        )
     }
 
     /// For a client that cannot repeat what an earlier one has left on its way. After a revocation, this revises each of
@@ -41,6 +45,7 @@ impl Operation {
 
     /// From here on, this command changes the catalog only while the permit is current.
     pub fn require_permit(&mut self, permit: Permit) {
-        self.worker = Operations::of(&self.worker.under(Some(permit)).with_quota(self.worker.has_quota()));
+        self.operation.worker =
+            Operations::of(&self.operation.worker.under(Some(permit)).with_quota(self.operation.worker.has_quota()));
     }
 }

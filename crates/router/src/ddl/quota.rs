@@ -13,9 +13,9 @@ use waybill_catalog::{CollectionEntry, Stage, SystemCollection, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::Document;
 
-use super::Ddl;
+use super::{Ddl, DdlCommand};
 use crate::error::Cause;
-use crate::operation::{Operation, Operations};
+use crate::operation::Operations;
 use crate::runtime::{DatabaseQueues, lock};
 
 /// About 30,000 ordinary collections.
@@ -42,10 +42,10 @@ struct Quota {
 #[must_use]
 pub(super) struct Admitted(Option<(Arc<Quota>, usize)>);
 
-impl Operation {
+impl DdlCommand<'_> {
     /// For a user whose rights are to particular databases. One who can make any number of them is not held back by it.
     pub fn hold_to_quota(&mut self) {
-        self.worker = Operations::of(&self.worker.with_quota(true));
+        self.operation.worker = Operations::of(&self.operation.worker.with_quota(true));
     }
 }
 

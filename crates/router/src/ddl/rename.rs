@@ -13,9 +13,8 @@ use waybill_protocol::{GroupId, Timestamp};
 
 use super::provisional::IfProvisional;
 use super::tickets::Ticket;
-use super::{Ddl, unfinished};
+use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
 
 /// Two renames that want each other's names cancel each other, so they try again at different times.
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
@@ -23,7 +22,7 @@ const RESPITE_MAX: Duration = Duration::from_secs(1);
 const DRAIN_PAUSE: Duration = Duration::from_millis(100);
 const DRAIN_WAIT_MAX: Duration = Duration::from_secs(30);
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Atomic: every request finds the collection under one name or the other, and never finds the target missing.
     pub async fn rename_collection(&mut self, from: &str, to: &str, drop_target: bool) -> Result<()> {
         let to = to.to_owned();

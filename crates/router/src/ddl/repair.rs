@@ -6,8 +6,8 @@ use waybill_catalog::{CollectionEntry, Route, Stage};
 use waybill_document::Destination;
 use waybill_protocol::{GroupId, SessionId};
 
-use super::Ddl;
 use super::provisional::IfProvisional;
+use super::{Ddl, DdlCommand};
 use crate::error::Cause;
 use crate::operation::{Operation, Operations};
 use crate::read::{Aggregation, WriteResults};
@@ -71,9 +71,10 @@ impl WriteResults for Operation {
     async fn write_results(&mut self, results: Aggregation, destination: Destination) -> Result<(), Cause> {
         self.read_only = false;
         self.worker = Operations::of(&self.worker.writing_for_someone());
+        let mut command = DdlCommand::of(self);
         match destination {
-            Destination::Out(namespace) => self.replace_with(results, &namespace).await,
-            Destination::Merge(merge) => self.merge_into(results, &merge).await,
+            Destination::Out(namespace) => command.replace_with(results, &namespace).await,
+            Destination::Merge(merge) => command.merge_into(results, &merge).await,
         }
     }
 }

@@ -13,9 +13,9 @@ use waybill_document::{Code, FilterCache, KeyPattern, trusted};
 use waybill_protocol::request::AwaitIndex;
 use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp, VersionGate};
 
-use super::{Chore, Ddl};
+use super::{Chore, Ddl, DdlCommand};
 use crate::error::{Cause, Fault, is_outage};
-use crate::operation::{Operation, Scope};
+use crate::operation::Scope;
 use crate::runtime::try_join_all;
 
 const COMPARE_AGAIN: Duration = Duration::from_secs(1);
@@ -105,7 +105,8 @@ impl Ddl {
         while entry.is_spanning(index)
             && let Some(route) = self.load_same(entry).await?.filter(|route| is_wanted(route.entry()))
         {
-            let compared = self.operation(Scope::Plain).seal_and_compare_keys(&route, index).await;
+            let mut reader = self.operation(Scope::Plain);
+            let compared = DdlCommand::of(&mut reader).seal_and_compare_keys(&route, index).await;
             if let Some(found) = Fault::unless_moved(compared)? {
                 return Ok(found);
             }
@@ -114,21 +115,23 @@ impl Ddl {
     }
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     async fn seal_and_compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
-        let floor = self.worker.tick();
-        let seal = |&group| self.ask(route, group, SealIndex { collection: route.reference(group), index, floor });
+        let floor = self.operation.worker.tick();
+        let seal =
+            |&group| self.operation.ask(route, group, SealIndex { collection: route.reference(group), index, floor });
         try_join_all(route.groups().iter().map(seal)).await?;
         self.compare_keys(route, index).await
     }
 
     /// Gives the error that names a key which two groups have, if any two have had one since before this began.
     pub(crate) async fn compare_keys(&self, route: &Arc<Route>, index: IndexId) -> Result<Option<Cause>, Fault> {
-        let since = self.worker.tick();
+        let since = self.operation.worker.tick();
         let unread = |&group| Listing { group, keys: VecDeque::new(), resume: Some(Bytes::new()) };
         let mut listings: Vec<_> = route.groups().iter().map(unread).collect();
         while listings.len() > 1 {
-            let latest = self.worker.routes().get(&route.entry().namespace).filter(|it| it.places_like(route));
+            let latest =
+                self.operation.worker.routes().get(&route.entry().namespace).filter(|it| it.places_like(route));
             let route = latest.as_ref().unwrap_or(route);
             let empty = listings.iter_mut().filter(|listing| listing.keys.is_empty());
             try_join_all(empty.map(|listing| self.fetch_keys(route, index, since, listing))).await?;
@@ -146,7 +149,7 @@ impl Operation {
                 let keys = vec![CheckedKey { index, key, ticket: time }];
                 let check = CheckKeys { collection: route.reference(group), keys, time, transaction: None };
                 // If it has been given up since, that is as good as before the build.
-                if let Some(error) = self.ask(route, group, check).await?.1.pop().flatten() {
+                if let Some(error) = self.operation.ask(route, group, check).await?.1.pop().flatten() {
                     return Ok(Some(error));
                 }
             }
@@ -166,7 +169,7 @@ impl Operation {
             && let Some(resume) = listing.resume.take()
         {
             let list = ListKeys { collection: route.reference(listing.group), index, since, resume };
-            let (_, page) = self.ask(route, listing.group, list).await?;
+            let (_, page) = self.operation.ask(route, listing.group, list).await?;
             (listing.keys, listing.resume) = (page.keys.into(), page.resume);
         }
         Ok(())

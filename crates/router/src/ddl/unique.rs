@@ -5,11 +5,10 @@ use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::Code;
 use waybill_protocol::IndexId;
 
-use super::{Ddl, unfinished};
+use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
 
-impl Operation {
+impl DdlCommand<'_> {
     /// Whether it was not unique already.
     pub async fn make_index_unique(&mut self, namespace: &str, choice: IndexChoice) -> Result<bool> {
         self.change(namespace, async move |worker, namespace| {

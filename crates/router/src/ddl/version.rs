@@ -11,29 +11,29 @@ use waybill_catalog::SystemCollection::Settings;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Directives, GroupId, OLDEST_FORMAT, RouterMessage, Rule, request};
 
-use super::Ddl;
+use super::{Ddl, DdlCommand};
 use crate::commit::HoldPoint;
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::routing::CLUSTER_VERSION_ID;
 
 /// For a member that has only just started, or joined.
 const LINK_WAIT: Duration = Duration::from_secs(5);
 const LINK_PAUSE: Duration = Duration::from_millis(20);
 
-impl Operation {
+impl DdlCommand<'_> {
     /// `finalizeUpgrade`. False if indexes of an earlier release are still being built again.
     pub async fn finalize_upgrade(&mut self, version: u64) -> Result<bool> {
-        perform!(self, async {
-            Ddl::of(&self.worker).finalize(version).await?;
-            self.worker.recovery().note_that_untold_groups_are_listed().await?;
-            Ddl::of(&self.worker).renew_outdated_indexes().await
+        perform!(self.operation, async {
+            self.worker().finalize(version).await?;
+            self.operation.worker.recovery().note_that_untold_groups_are_listed().await?;
+            self.worker().renew_outdated_indexes().await
         })
     }
 
     /// `clusterVersion`.
     pub async fn describe_versions(&mut self) -> Result<RawDocumentBuf> {
-        perform!(self, async { Ddl::of(&self.worker).versions().await })
+        perform!(self.operation, async { self.worker().versions().await })
     }
 }
 

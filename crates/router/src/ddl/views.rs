@@ -17,9 +17,9 @@ use waybill_document::Code;
 use waybill_protocol::{CollectionId, GroupId, Instant, Occupancy, Term};
 
 use super::provisional::IfProvisional;
-use super::{Chore, Ddl};
+use super::{Chore, Ddl, DdlCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::routing::{DEPTH_MAX, conflicting_collations, too_deep};
 use crate::runtime::{lock, try_join_all};
 
@@ -45,14 +45,14 @@ pub enum ViewChange {
     Replace,
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     pub async fn define_view(&mut self, namespace: &str, mut view: View, change: ViewChange) -> Result<()> {
-        perform!(self, async {
+        perform!(self.operation, async {
             if matches!(change, ViewChange::Restore | ViewChange::RestoreOver) {
-                return view.check_restored(namespace, self.resources());
+                return view.check_restored(namespace, self.operation.resources());
             }
-            view.check(namespace, self.time(), self.resources())?;
-            Ddl::of(&self.worker).check_nesting(namespace, &mut view, change).await
+            view.check(namespace, self.operation.time(), self.operation.resources())?;
+            self.worker().check_nesting(namespace, &mut view, change).await
         })?;
         let replace = change == ViewChange::Replace;
         let may_displace = replace || change == ViewChange::RestoreOver;
@@ -82,7 +82,9 @@ impl Operation {
 
     /// For one that is too large to have its definition in a list.
     pub async fn describe_view(&mut self, namespace: &str) -> Result<Option<View>> {
-        perform!(self, async { Ok(self.worker.load_view(namespace).await?.and_then(|entry| entry.view())) })
+        perform!(self.operation, async {
+            Ok(self.operation.worker.load_view(namespace).await?.and_then(|entry| entry.view()))
+        })
     }
 }
 

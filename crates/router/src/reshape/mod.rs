@@ -21,7 +21,7 @@ pub use self::removal::{Removal, RemovalState};
 use self::spread::Spread;
 pub use self::usage::Share;
 use crate::ddl::Ddl;
-use crate::handle::{handle, own_state};
+use crate::handle::{command, handle, own_state};
 use crate::runtime::Chores;
 
 handle! {
@@ -29,6 +29,11 @@ handle! {
     Balancer after Ddl
 }
 own_state!(Balancer in reshape);
+
+command! {
+    /// An `Operation` that removes a group, or asks about or steers the balancer.
+    BalancerCommand through Balancer
+}
 
 #[derive(Default)]
 pub(crate) struct Shared {

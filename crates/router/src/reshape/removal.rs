@@ -10,12 +10,11 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollec
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Timestamp, request};
 
-use super::Balancer;
 use super::census::Census;
 use super::progress::time_to_move;
-use crate::ddl::BalancerSettings;
+use super::{Balancer, BalancerCommand};
+use crate::ddl::{BalancerSettings, DdlCommand};
 use crate::error::{Cause, Result, is_outage};
-use crate::operation::Operation;
 use crate::routing::Bookmark;
 
 /// For requests that chose the group before it was drained, and for routers to tell it of their open cursors.
@@ -43,33 +42,35 @@ pub enum RemovalState {
     Completed,
 }
 
-impl Operation {
+impl BalancerCommand<'_> {
     /// `removeShard`: starts to drain the group, or says how far that has got.
     pub async fn remove_group(&mut self, name: &str) -> Result<Removal> {
-        self.change(name, async |worker, name| {
-            let group = GroupEntry::id_of(name).map_err(|cause| match name {
-                "catalog" => Cause::new(Code::IllegalOperation, "the catalog's group cannot be removed"),
-                _ => cause,
-            })?;
-            // It may have been given claim replicas and receipts already, which only an ordinary removal passes on.
-            worker.finish_joining(group).await?;
-            Balancer::of(worker).removal(group, Balancer::of(worker).begin_draining(group).await?).await
-        })
-        .await
+        DdlCommand::of(self.operation)
+            .change(name, async |worker, name| {
+                let group = GroupEntry::id_of(name).map_err(|cause| match name {
+                    "catalog" => Cause::new(Code::IllegalOperation, "the catalog's group cannot be removed"),
+                    _ => cause,
+                })?;
+                // It may have been given claim replicas and receipts already, which only an ordinary removal passes on.
+                worker.finish_joining(group).await?;
+                Balancer::of(worker).removal(group, Balancer::of(worker).begin_draining(group).await?).await
+            })
+            .await
     }
 
     /// Ranges that have left come back only as the balancer sees fit.
     pub async fn stop_draining(&mut self, name: &str) -> Result<()> {
-        self.change(name, async |worker, name| {
-            let group = GroupEntry::id_of(name)?;
-            Balancer::of(worker).change_standing(group, Standing::Draining, Standing::Active).await?;
-            if Balancer::of(worker).standing(group).await? != Standing::Active {
-                let message = format!("group {name} is empty, and its removal has gone too far to stop");
-                return Err(Cause::new(Code::IllegalOperation, message));
-            }
-            Balancer::of(worker).forget_renames_in_drain(group).await
-        })
-        .await
+        DdlCommand::of(self.operation)
+            .change(name, async |worker, name| {
+                let group = GroupEntry::id_of(name)?;
+                Balancer::of(worker).change_standing(group, Standing::Draining, Standing::Active).await?;
+                if Balancer::of(worker).standing(group).await? != Standing::Active {
+                    let message = format!("group {name} is empty, and its removal has gone too far to stop");
+                    return Err(Cause::new(Code::IllegalOperation, message));
+                }
+                Balancer::of(worker).forget_renames_in_drain(group).await
+            })
+            .await
     }
 }
 

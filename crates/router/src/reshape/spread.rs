@@ -14,9 +14,9 @@ use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Instant, Lead, MemberId, Place, RouterMessage};
 
-use super::{Balancer, Chore};
+use super::{Balancer, BalancerCommand, Chore};
+use crate::ddl::DdlCommand;
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
 use crate::runtime::lock;
 
 /// Two rounds of pings, by when every router has the same view.
@@ -49,18 +49,19 @@ struct Move {
     to: Place,
 }
 
-impl Operation {
+impl BalancerCommand<'_> {
     /// With `None`, primaries are spread over all zones again.
     pub async fn set_primary_zone(&mut self, zone: Option<String>) -> Result<()> {
-        self.change("", async move |worker, _| match zone {
-            Some(zone) if !Balancer::of(worker).knows_zone(&zone) => Err(Cause::new(
-                Code::BadValue,
-                format!("no group has a member in the zone `{zone}`, and others elsewhere"),
-            )),
-            Some(zone) => worker.change_settings(rawdoc! { "primaryZone": zone }).await,
-            None => worker.change_settings(rawdoc! { "primaryZone": null }).await,
-        })
-        .await
+        DdlCommand::of(self.operation)
+            .change("", async move |worker, _| match zone {
+                Some(zone) if !Balancer::of(worker).knows_zone(&zone) => Err(Cause::new(
+                    Code::BadValue,
+                    format!("no group has a member in the zone `{zone}`, and others elsewhere"),
+                )),
+                Some(zone) => worker.change_settings(rawdoc! { "primaryZone": zone }).await,
+                None => worker.change_settings(rawdoc! { "primaryZone": null }).await,
+            })
+            .await
     }
 }
 

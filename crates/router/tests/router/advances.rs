@@ -14,11 +14,11 @@ const TARIFFS: &str = "freight.tariffs";
 type Change = fn(&mut Cluster);
 
 const REPLACEMENTS: [Change; 3] = [
-    |cluster| drop(alone(cluster, async |it| it.drop_collection(TARIFFS).await)),
-    |cluster| alone(cluster, async |it| it.rename_collection(TARIFFS, "freight.old", false).await),
+    |cluster| drop(alone(cluster, async |it| it.ddl().drop_collection(TARIFFS).await)),
+    |cluster| alone(cluster, async |it| it.ddl().rename_collection(TARIFFS, "freight.old", false).await),
     |cluster| {
-        alone(cluster, async |it| it.create_collection("freight.new").await);
-        alone(cluster, async |it| it.rename_collection("freight.new", TARIFFS, true).await)
+        alone(cluster, async |it| it.ddl().create_collection("freight.new").await);
+        alone(cluster, async |it| it.ddl().rename_collection("freight.new", TARIFFS, true).await)
     },
 ];
 
@@ -182,7 +182,7 @@ fn nor_does_a_locked_read_under_a_new_lease() {
 /// Session 1 has found no tariff 2, and shares site 0's counter.
 fn with_a_pin() -> Cluster {
     let mut cluster = Cluster::with_stock();
-    alone(&mut cluster, async |it| it.create_collection(TARIFFS).await);
+    alone(&mut cluster, async |it| it.ddl().create_collection(TARIFFS).await);
     assert!(read(&mut cluster, 1, TARIFFS, find(rawdoc! { "_id": 2 })).is_empty());
     write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
     cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
@@ -192,7 +192,7 @@ fn with_a_pin() -> Cluster {
 fn replacements_of_an_empty_collection() -> impl Iterator<Item = Change> {
     let shard: Change = |cluster| {
         let key = bytes(rawdoc! { "_id": "hashed" });
-        alone(cluster, async |it| it.shard_collection(TARIFFS, key, false).await)
+        alone(cluster, async |it| it.ddl().shard_collection(TARIFFS, key, false).await)
     };
     REPLACEMENTS.into_iter().chain([shard])
 }
@@ -213,7 +213,7 @@ fn a_collection_is_not_replaced_beneath_a_prepared_pin() {
     cluster.worker(0).router().hold(HoldPoint::AfterVotes, None).unwrap();
     let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
     cluster.pass_until(|cluster| cluster.worker(0).router().parked(HoldPoint::AfterVotes) == 1);
-    let dropping = cluster.start(1, async |client| client.begin().await?.drop_collection(TARIFFS).await);
+    let dropping = cluster.start(1, async |client| client.begin().await?.ddl().drop_collection(TARIFFS).await);
     cluster.pass(200);
     assert!(!dropping.is_done());
     cluster.worker(0).router().lift(HoldPoint::AfterVotes);
@@ -241,11 +241,11 @@ fn a_shared_increments_guard_must_hold_where_the_snapshot_moves_to() {
 #[test]
 fn a_reply_of_any_other_kind_fixes_the_snapshot() {
     let others: [Change; 3] = [
-        |cluster| drop(statement(cluster, 1, async |it| it.list_collections(None).await).unwrap()),
+        |cluster| drop(statement(cluster, 1, async |it| it.ddl().list_collections(None).await).unwrap()),
         |cluster| statement(cluster, 1, async |_| Ok(())).unwrap(),
         |cluster| {
             let view = View::new("tariffs", Vec::new());
-            alone(cluster, async |it| it.define_view("freight.rates", view, ViewChange::Create).await);
+            alone(cluster, async |it| it.ddl().define_view("freight.rates", view, ViewChange::Create).await);
             read(cluster, 1, "freight.rates", find(rawdoc! {}));
         },
     ];
@@ -310,7 +310,7 @@ fn nor_does_an_update_that_its_router_could_have_answered() {
 fn a_change_of_shard_key_follows_a_move_that_its_router_had_not_heard_of() {
     let mut cluster = Cluster::with_stock();
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
-    alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+    alone(&mut cluster, async |it| it.ddl().move_range(STOCK, range, "g1").await);
     cluster.pass(10);
     // The group that the document leaves took no part in the move, and accepts the old route.
     write(&mut cluster, 1, STOCK, set(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "site": 2 }));
@@ -335,7 +335,7 @@ fn an_id_without_its_shard_key_does_not_name_one_document() {
 fn nor_once_its_collection_has_been_sharded() {
     let mut cluster = with_tariffs();
     write(&mut cluster, 1, TARIFFS, set(rawdoc! { "_id": 1 }, rawdoc! { "cents": 100 }));
-    alone(&mut cluster, async |it| it.shard_collection(TARIFFS, bytes(rawdoc! { "cents": 1 }), false).await);
+    alone(&mut cluster, async |it| it.ddl().shard_collection(TARIFFS, bytes(rawdoc! { "cents": 1 }), false).await);
     assert!(!advances(&mut cluster, 1, 0));
 }
 
@@ -344,7 +344,7 @@ fn with_unique(key: RawDocumentBuf, tariff: RawDocumentBuf) -> Cluster {
     let mut cluster = Cluster::with_stock();
     write_alone(&mut cluster, TARIFFS, vec![insert(tariff)]);
     let spec = bytes(rawdoc! { "key": key, "name": "only", "unique": true });
-    alone(&mut cluster, async |it| it.create_indexes(TARIFFS, vec![spec]).await);
+    alone(&mut cluster, async |it| it.ddl().create_indexes(TARIFFS, vec![spec]).await);
     cluster.pass(10);
     read(&mut cluster, 9, TARIFFS, find(rawdoc! {}));
     cluster
@@ -356,7 +356,7 @@ fn nor_does_a_key_whose_unique_index_has_been_dropped() {
         let mut cluster = with_unique(rawdoc! { "port": 1 }, rawdoc! { "_id": 100, "port": "riga" });
         for step in 0..2 {
             if dropped_at == Some(step) {
-                alone(&mut cluster, async |it| it.drop_indexes(TARIFFS, IndexChoice::All).await);
+                alone(&mut cluster, async |it| it.ddl().drop_indexes(TARIFFS, IndexChoice::All).await);
             }
             if step == 0 {
                 write(&mut cluster, 1, TARIFFS, set(rawdoc! { "port": "riga" }, rawdoc! { "seen": true }));
@@ -387,14 +387,14 @@ fn no_change_to_a_collection_hides_that_a_reading_has_changed() {
     let changes: [Change; 5] = [
         |cluster| {
             let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-            alone(cluster, async |it| it.create_indexes(STOCK, vec![spec]).await);
+            alone(cluster, async |it| it.ddl().create_indexes(STOCK, vec![spec]).await);
         },
         |cluster| {
             let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
-            alone(cluster, async |it| it.move_range(STOCK, range, "g1").await);
+            alone(cluster, async |it| it.ddl().move_range(STOCK, range, "g1").await);
         },
         |cluster| cluster.elect(GroupId(2)),
-        |cluster| alone(cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await),
+        |cluster| alone(cluster, async |it| it.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await),
         |_| (),
     ];
     for (change, is_read_first) in changes.into_iter().flat_map(|change| [(change, false), (change, true)]) {
@@ -509,10 +509,10 @@ fn a_transaction_gets_past_a_route_that_names_a_group_which_has_been_removed_and
         let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site();
         cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 1, "site": 1, "count": 0 })).await).unwrap();
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g0").await);
+        alone(&mut cluster, async |it| it.ddl().move_range(STOCK, range, "g0").await);
         let mut states = std::iter::repeat_with(|| {
             cluster.pass(200);
-            alone(&mut cluster, async |it| it.remove_group("g1").await).state
+            alone(&mut cluster, async |it| it.balancer().remove_group("g1").await).state
         });
         assert!(states.by_ref().take(100).any(|state| state == RemovalState::Completed));
         cluster.lose_primary(G1);
@@ -534,7 +534,7 @@ fn a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_cl
         cluster.paused = Some(0);
         cluster.set_clock_ahead(G2, std::time::Duration::from_secs(30));
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g2").await);
+        alone(&mut cluster, async |it| it.ddl().move_range(STOCK, range, "g2").await);
         cluster.set_clock_ahead(G2, std::time::Duration::from_secs(60));
         write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
         if has_election {
@@ -582,7 +582,7 @@ fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretellin
 #[test]
 fn a_lock_on_a_document_does_not_keep_its_twin_absent() {
     let mut cluster = Cluster::with_stock();
-    alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+    alone(&mut cluster, async |it| it.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await);
     let at = |site: i32| rawdoc! { "_id": 2, "site": site };
     // By the end, the router locks as it reads.
     for session in 1..=20 {
@@ -592,7 +592,7 @@ fn a_lock_on_a_document_does_not_keep_its_twin_absent() {
     }
     assert_eq!([2, 3].map(|site| read(&mut cluster, 21, STOCK, find(at(site))).len()), [1, 0]);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
-    alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+    alone(&mut cluster, async |it| it.ddl().move_range(STOCK, range, "g1").await);
     write_alone(&mut cluster, STOCK, vec![insert(at(3))]);
     // This renews the lease.
     cluster.write_in(0, id(21), vec![insert(rawdoc! { "_id": 12, "site": 2 })]).unwrap();
@@ -606,10 +606,10 @@ fn a_shard_key_that_a_transaction_has_used_and_left_is_not_taken_behind_its_back
     let send = |from, to: i32| set(at(from), rawdoc! { "site": to });
     for writes in [vec![send(2, 3), send(3, 2)], vec![remove(2), insert(at(3)), remove(3)]] {
         let mut cluster = Cluster::with_stock();
-        alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+        alone(&mut cluster, async |it| it.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await);
         cluster.write_in(0, id(1), writes).unwrap();
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
-        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+        alone(&mut cluster, async |it| it.ddl().move_range(STOCK, range, "g1").await);
         write_alone(&mut cluster, STOCK, vec![insert(at(3))]);
         assert!(!advances(&mut cluster, 1, 0), "{:?}", read(&mut cluster, 1, STOCK, find(at(3))));
     }
@@ -621,10 +621,10 @@ fn nor_is_it_taken_whenever_the_donor_elects() {
     let remove = |site| WriteOp::Delete { query: query(at(site)), multi: false, image: false };
     for elects_after in [None, Some(0), Some(1), Some(100), Some(2100), Some(5000)] {
         let mut cluster = Cluster::with_stock();
-        alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+        alone(&mut cluster, async |it| it.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await);
         cluster.write_in(0, id(1), vec![add(1, 1), remove(2), insert(at(3)), remove(3), insert(at(2))]).unwrap();
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
-        let moving = cluster.start(1, async |it| it.begin().await?.move_range(STOCK, range, "g1").await);
+        let moving = cluster.start(1, async |it| it.begin().await?.ddl().move_range(STOCK, range, "g1").await);
         if let Some(milliseconds) = elects_after {
             cluster.pass(milliseconds);
             cluster.elect(G2);

@@ -34,17 +34,18 @@ impl Cluster {
     }
 
     pub(crate) fn try_to_move(&mut self, range: RangeChoice, to: &'static str) -> Result<(), Code> {
-        self.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).map_err(|it| it.cause.code)
+        self.run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, range, to).await)
+            .map_err(|it| it.cause.code)
     }
 
     pub(crate) fn accept_loss(&mut self, name: &'static str) -> Result<(), Code> {
-        let accept = async move |it: Client| it.begin().await?.add_group_again(name, vec![name.into()]).await;
+        let accept = async move |it: Client| it.begin().await?.ddl().add_group_again(name, vec![name.into()]).await;
         self.run(2, accept).map_err(|it| it.cause.code)
     }
 
     pub(crate) fn is_swept(&mut self) -> bool {
         self.pass(1000);
-        self.run(1, async |it| it.begin().await?.balancer_status().await).unwrap().sweeps == 0
+        self.run(1, async |it| it.begin().await?.balancer().balancer_status().await).unwrap().sweeps == 0
     }
 
     fn tally(&mut self, namespace: &'static str) -> usize {
@@ -59,7 +60,7 @@ impl Cluster {
 
     /// Gives the sites that a restore of the group would fill.
     fn lost_sites(&mut self, name: &'static str) -> Vec<i32> {
-        let losses = self.run(1, async move |it| it.begin().await?.list_losses(name).await).unwrap();
+        let losses = self.run(1, async move |it| it.begin().await?.ddl().list_losses(name).await).unwrap();
         assert!(losses.iter().all(|loss| loss.kept_from.is_some()));
         let ranges =
             |it: &Loss| LostRanges::from_document(trusted(&it.record).get_document("before").unwrap()).unwrap();
@@ -106,7 +107,7 @@ fn a_move_waits_for_a_member_that_is_restarting() {
     let mut cluster = Cluster::new(3).with_pallets();
     cluster.elect(G1);
     cluster.leave_a_member_behind(G1);
-    let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+    let moving = cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, site(0), "g1").await);
     cluster.pass(3000);
     assert!(!moving.is_done());
     cluster.elect(G1);
@@ -121,7 +122,7 @@ fn an_image_from_any_step_of_a_move_gives_every_document_or_a_refusal() {
         // The group goes back to the image soon after it was taken, or once the move is over.
         for delay in [3, 9, 300] {
             let mut cluster = Cluster::new(3).with_pallets();
-            let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+            let moving = cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, site(0), "g1").await);
             cluster.pass(steps);
             is_over = moving.is_done();
             let image = cluster.store_of(G1);
@@ -145,7 +146,7 @@ fn an_image_from_any_step_of_a_move_gives_every_document_or_a_refusal() {
 fn a_group_that_lacks_a_range_refuses_only_that_collection_until_the_loss_is_accepted() {
     let mut cluster = Cluster::new(3).with_pallets();
     cluster.run(0, async |it| it.begin().await?.write(OTHER, vec![insert(rawdoc! { "_id": 0 })], true).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(OTHER, RangeChoice::Everything, "g1").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(OTHER, RangeChoice::Everything, "g1").await).unwrap();
     // Its entries in the group are written off, which installs the definition there.
     index(&mut cluster, rawdoc! { "key": { "label": 1 }, "name": "label", "global": true }).unwrap();
     forgetting(&mut cluster, G1, |cluster| move_site(cluster, 0, "g1"));
@@ -183,7 +184,7 @@ fn an_acceptance_covers_no_later_move_and_ends_earlier_snapshots() {
     forgetting(&mut cluster, G1, |cluster| {
         move_site(cluster, 0, "g1");
         cluster.pass(500);
-        earlier = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+        earlier = Some(cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
     });
     cluster.accept_loss("g1").unwrap();
     let read =
@@ -206,7 +207,8 @@ fn an_acceptance_whose_router_dies_serves_no_range_that_is_not_on_record() {
     for steps in (0..).step_by(3) {
         let mut cluster = Cluster::new(3).with_pallets();
         forgetting(&mut cluster, G1, |cluster| move_site(cluster, 0, "g1"));
-        let accepting = cluster.start(0, async |it| it.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
+        let accepting =
+            cluster.start(0, async |it| it.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await);
         cluster.pass(steps);
         cluster.kill_router(0);
         if cluster.read_all() == Err(Code::RangeLost) {
@@ -294,7 +296,7 @@ fn a_disk_that_has_the_range_keeps_its_later_writes() {
     forgetting(&mut cluster, G1, |_| {});
     cluster.accept_loss("g1").unwrap();
     assert_eq!(ids(&mut cluster, 1, rawdoc! { "count": 5 }), [0]);
-    assert!(cluster.run(1, async |it| it.begin().await?.list_losses("g1").await).is_err());
+    assert!(cluster.run(1, async |it| it.begin().await?.ddl().list_losses("g1").await).is_err());
 }
 
 #[test]
@@ -308,7 +310,7 @@ fn a_group_that_never_heard_of_the_collection_refuses_it_too() {
             cluster.delete(7);
             if is_sharded_since {
                 let key = bytes(rawdoc! { "site": 1 });
-                cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+                cluster.run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
             }
         });
         assert_eq!(cluster.read_all(), Err(Code::RangeLost));
@@ -319,7 +321,7 @@ fn a_group_that_never_heard_of_the_collection_refuses_it_too() {
 
 #[test]
 fn a_refused_collection_can_be_dropped_but_not_renamed() {
-    let rename = async |it: Client| it.begin().await?.rename_collection(STOCK, OTHER, false).await;
+    let rename = async |it: Client| it.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await;
     // The vouching may also come in the middle of the rename.
     for steps in 0..20 {
         let (mut cluster, mut renaming) = (Cluster::new(3).with_pallets(), None);
@@ -339,7 +341,7 @@ fn a_refused_collection_can_be_dropped_but_not_renamed() {
             }
         };
         if steps % 2 == 0 {
-            cluster.run(0, async move |it| it.begin().await?.drop_collection(name).await).unwrap();
+            cluster.run(0, async move |it| it.begin().await?.ddl().drop_collection(name).await).unwrap();
         } else {
             cluster.accept_loss("g1").unwrap();
         }
@@ -351,7 +353,7 @@ fn a_refused_collection_can_be_dropped_but_not_renamed() {
 fn a_group_that_forgot_a_ranges_return_shows_none_of_its_orphans() {
     let mut cluster = Cluster::new(3).with_pallets();
     cluster.requests.clear();
-    let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+    let moving = cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, site(0), "g1").await);
     let is_handover = |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::HandOver(_)));
     cluster.pass_until(|cluster| cluster.requests.iter().any(|(_, request)| is_handover(request)));
     let unswept = cluster.store_of(G0);
@@ -403,13 +405,17 @@ fn a_drain_goes_round_a_group_that_has_a_member_down() {
     for short in [G1, G2] {
         let mut cluster = Cluster::with_balancer(3, ROUND).with_pallets();
         let hashed = bytes(rawdoc! { "_id": "hashed" });
-        cluster.run(0, async |it| it.begin().await?.shard_collection("freight.hashed", hashed, false).await).unwrap();
+        cluster
+            .run(0, async |it| it.begin().await?.ddl().shard_collection("freight.hashed", hashed, false).await)
+            .unwrap();
         cluster
             .run(0, async |it| it.begin().await?.write(OTHER, vec![insert(rawdoc! { "_id": 0 })], true).await)
             .unwrap();
-        cluster.run(0, async |it| it.begin().await?.move_range(OTHER, RangeChoice::Everything, "g0").await).unwrap();
+        cluster
+            .run(0, async |it| it.begin().await?.ddl().move_range(OTHER, RangeChoice::Everything, "g0").await)
+            .unwrap();
         cluster.leave_a_member_behind(short);
-        let remove = async |it: Client| it.begin().await?.remove_group("g0").await;
+        let remove = async |it: Client| it.begin().await?.balancer().remove_group("g0").await;
         let is_removed = |_| {
             cluster.pass(500);
             cluster.run(0, remove).unwrap().state == RemovalState::Completed
@@ -424,7 +430,7 @@ fn a_drain_that_has_nowhere_else_to_go_says_why_and_ends_once_the_member_is_back
     let mut cluster = Cluster::with_balancer(1, ROUND).stocked();
     cluster.add_group(1);
     cluster.leave_a_member_behind(G1);
-    let remove = async |it: Client| it.begin().await?.remove_group("g0").await;
+    let remove = async |it: Client| it.begin().await?.balancer().remove_group("g0").await;
     cluster.run(0, remove).unwrap();
     cluster.pass(15_000);
     assert!(cluster.run(0, remove).unwrap().obstacle.unwrap().contains("a member of the recipient is down"));
@@ -439,7 +445,7 @@ fn sharding_spreads_over_the_groups_that_have_all_their_members() {
     (1..3).for_each(|group| cluster.add_group(group));
     cluster.leave_a_member_behind(G1);
     let key = bytes(rawdoc! { "_id": "hashed" });
-    cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     cluster.lose(|group: GroupId, _| if group == G1 { Lose::Request } else { Lose::Nothing });
     assert_eq!(cluster.read_all(), Ok(vec![0, 1, 2]));
 }
@@ -449,7 +455,7 @@ fn a_transaction_takes_a_document_from_a_moving_range_to_its_recipient() {
     let mut cluster = Cluster::new(3).with_pallets();
     let is_note = |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::Keeping(_)));
     cluster.lose(move |_, request| if is_note(request) { Lose::Request } else { Lose::Nothing });
-    let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+    let moving = cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, site(0), "g1").await);
     cluster.pass(300);
     let delete = |id| WriteOp::Delete { query: query(rawdoc! { "_id": id, "site": 0 }), multi: false, image: false };
     let upsert = update(rawdoc! { "_id": 61, "site": 1 }, rawdoc! { "$set": { "count": 0 } }, true, false);
@@ -468,7 +474,7 @@ fn a_transaction_takes_a_document_from_a_moving_range_to_its_recipient() {
 fn every_router_says_that_balancing_is_over_and_names_the_key_that_cannot_be_divided() {
     let mut cluster = Cluster::with_balancer(1, ROUND);
     cluster
-        .run(0, async |it| it.begin().await?.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await)
+        .run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await)
         .unwrap();
     let pallet =
         |id: i32| insert(rawdoc! { "_id": id, "site": if id < 600 { 7 } else { id }, "notes": "x".repeat(1000) });
@@ -476,7 +482,7 @@ fn every_router_says_that_balancing_is_over_and_names_the_key_that_cannot_be_div
     cluster.add_group(1);
     cluster.pass(5000);
     for router in 0..3 {
-        let status = cluster.run(router, async |it| it.begin().await?.balancer_status().await).unwrap();
+        let status = cluster.run(router, async |it| it.begin().await?.balancer().balancer_status().await).unwrap();
         let keys = Vec::from_iter(status.jumbos.into_iter().map(|(namespace, jumbo)| (namespace, jumbo.key)));
         assert_eq!((status.uneven, keys), (vec![], vec![(STOCK.into(), Some(bytes(rawdoc! { "site": 7 })))]));
     }

@@ -28,7 +28,7 @@ fn pallets_with(setback: Setback) -> Cluster {
         Setback::LongSearch => cluster.elect_with_turns_of(G0, 8),
         Setback::StaleRoute => {
             let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-            cluster.run(1, async |client| client.begin().await?.move_range(STOCK, range, "g2").await).unwrap();
+            cluster.run(1, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g2").await).unwrap();
         }
     }
     cluster
@@ -107,7 +107,7 @@ fn a_write_that_follows_its_range_is_not_blamed_for_a_later_ones_id() {
     let batch = cluster.start(0, async |client| client.in_transaction(id(1)).write_all(writes, true).await);
     cluster.pass(3);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    cluster.run(1, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g0").await).unwrap();
     cluster.heal();
     assert_eq!(cluster.finish(batch).unwrap_err().advice, Advice::RerunTransaction);
 }
@@ -116,7 +116,7 @@ fn a_write_that_follows_its_range_is_not_blamed_for_a_later_ones_id() {
 fn race_upserts(filters: &[RawDocumentBuf], gap_ms: u64) -> Vec<i32> {
     let mut cluster = pallets_with(Setback::LongSearch);
     let index = bytes(rawdoc! { "key": { "code": 1 }, "name": "code_1" });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![index]).await).unwrap();
     cluster.jitter = Jitter::new(gap_ms, 100, 0);
     let start = |(place, filter): (usize, &RawDocumentBuf)| {
         let change = rawdoc! { "$inc": { "count": 1 }, "$set": { "sku": 7, "code": 7 } };
@@ -212,8 +212,8 @@ fn and_yet_matches_on_the_shard_key_that_its_target_has_now() {
     cluster.finish(merge).unwrap();
     let replace = async |client: Client| {
         let mut operation = client.begin().await?;
-        operation.drop_collection(TOTALS).await?;
-        operation.shard_collection(TOTALS, bytes(rawdoc! { "site": 1 }), false).await?;
+        operation.ddl().drop_collection(TOTALS).await?;
+        operation.ddl().shard_collection(TOTALS, bytes(rawdoc! { "site": 1 }), false).await?;
         operation.write(TOTALS, vec![insert(rawdoc! { "_id": 0, "site": 9, "count": 9 })], true).await
     };
     cluster.run(1, replace).unwrap();
@@ -238,7 +238,7 @@ fn a_batch_that_a_missing_text_index_has_stopped_does_not_go_on_in_a_late_copy()
         cluster.elect(electing);
         assert_eq!(cluster.finish(first), 1);
         let index = bytes(rawdoc! { "key": { "notes": "text" }, "name": "notes" });
-        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![index]).await).unwrap();
         cluster.pass(3000);
         assert_eq!((cluster.run(1, send), cluster.counts()), (1, vec![0; 3]), "{electing:?}");
     }

@@ -54,7 +54,7 @@ fn routes_of_collections_that_are_no_longer_used_are_let_go() {
     let mut cluster = Cluster::with_stock();
     for number in 0..3500 {
         let name = format!("scratch.c{number}");
-        cluster.run(0, async move |client| client.begin().await?.create_collection(&name).await).unwrap();
+        cluster.run(0, async move |client| client.begin().await?.ddl().create_collection(&name).await).unwrap();
         if number % 500 == 0 {
             cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
         }
@@ -66,7 +66,7 @@ fn routes_of_collections_that_are_no_longer_used_are_let_go() {
 }
 
 fn drop_stock(cluster: &mut Cluster, router: usize) {
-    cluster.run(router, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().unwrap();
+    cluster.run(router, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap().unwrap();
 }
 
 fn pass_until_forgotten(cluster: &mut Cluster) {
@@ -89,8 +89,8 @@ fn dropped_collections_leave_nothing_in_the_end() {
         cluster.run(0, async move |client| {
             let mut operation = client.begin().await.unwrap();
             operation.write(&name, vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
-            operation.rename_collection(&name, &renamed, false).await.unwrap();
-            operation.drop_collection(&renamed).await.unwrap().unwrap();
+            operation.ddl().rename_collection(&name, &renamed, false).await.unwrap();
+            operation.ddl().drop_collection(&renamed).await.unwrap().unwrap();
         });
     }
     assert_eq!(cluster.rows(G0, Table::Records, b"c"), 0);
@@ -111,9 +111,9 @@ fn a_group_that_gave_a_collection_away_learns_of_its_drop_and_keeps_the_others()
         let mut operation = client.begin().await.unwrap();
         operation.write("scratch.roving", vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
         for group in ["g0", "g1", "g2"] {
-            operation.move_range("scratch.roving", RangeChoice::Everything, group).await.unwrap();
+            operation.ddl().move_range("scratch.roving", RangeChoice::Everything, group).await.unwrap();
         }
-        operation.drop_collection("scratch.roving").await.unwrap().unwrap();
+        operation.ddl().drop_collection("scratch.roving").await.unwrap().unwrap();
     });
     let (counts, definitions) = (cluster.counts(), |cluster: &Cluster| cluster.rows(G0, Table::Records, b"c"));
     let before = definitions(&cluster);
@@ -160,7 +160,7 @@ fn a_creation_that_was_held_up_for_hours_starts_above_what_was_forgotten_meanwhi
             }
             _ => Lose::Nothing,
         });
-        let slow = cluster.start(1, async |client| client.begin().await?.create_collection(STOCK).await);
+        let slow = cluster.start(1, async |client| client.begin().await?.ddl().create_collection(STOCK).await);
         cluster.pass(100);
         let (sent_at, write) = (cluster.worker(0).cluster_time(), insert(rawdoc! { "_id": 9, "count": 1 }));
         send_as_of(&mut cluster, 0, sent_at, write.clone()).unwrap();
@@ -210,11 +210,14 @@ fn a_view_is_not_forgotten_with_the_dropped_collections() {
     let view = waybill_catalog::View::new("stock", Vec::new());
     cluster
         .run(0, async |client| {
-            client.begin().await?.define_view("freight.all", view, waybill_router::ViewChange::Create).await
+            client.begin().await?.ddl().define_view("freight.all", view, waybill_router::ViewChange::Create).await
         })
         .unwrap();
     pass_until_forgotten(&mut cluster);
-    assert_eq!(cluster.run(1, async |client| client.begin().await?.list_contents(None).await).unwrap().views.len(), 1);
+    assert_eq!(
+        cluster.run(1, async |client| client.begin().await?.ddl().list_contents(None).await).unwrap().views.len(),
+        1
+    );
 }
 
 #[test]
@@ -222,7 +225,7 @@ fn a_move_takes_steps_in_proportion_to_its_range_even_by_a_hashed_id() {
     let mut cluster = Cluster::new(2);
     cluster.run(0, async |client| {
         let mut operation = client.begin().await.unwrap();
-        operation.shard_collection(STOCK, bytes(rawdoc! { "_id": "hashed" }), false).await.unwrap();
+        operation.ddl().shard_collection(STOCK, bytes(rawdoc! { "_id": "hashed" }), false).await.unwrap();
         let documents = (0..8000).map(|id| insert(rawdoc! { "_id": id, "count": 1 }));
         client.write_all(documents.collect(), false).await.unwrap();
     });
@@ -233,8 +236,8 @@ fn a_move_takes_steps_in_proportion_to_its_range_even_by_a_hashed_id() {
     cluster
         .run(0, async |client| {
             let mut operation = client.begin().await?;
-            operation.move_range(STOCK, range, "g1").await?;
-            operation.wait_for_orphans(STOCK).await
+            operation.ddl().move_range(STOCK, range, "g1").await?;
+            operation.ddl().wait_for_orphans(STOCK).await
         })
         .unwrap();
     let steps = cluster

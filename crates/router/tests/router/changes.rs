@@ -82,13 +82,14 @@ pub(crate) fn put(
 }
 
 fn rename(cluster: &mut Cluster, from: &'static str, to: &'static str) -> Result<(), Code> {
-    on(cluster, 1, async move |it| it.rename_collection(from, to, false).await)
+    on(cluster, 1, async move |it| it.ddl().rename_collection(from, to, false).await)
 }
 
 fn remove(cluster: &mut Cluster, group: &'static str) {
     let is_removed = |_: &_| {
         cluster.pass(100);
-        on(cluster, 1, async move |it| it.remove_group(group).await).unwrap().state == RemovalState::Completed
+        on(cluster, 1, async move |it| it.balancer().remove_group(group).await).unwrap().state
+            == RemovalState::Completed
     };
     assert!((0..1000).find(is_removed).is_some(), "{group} is still there");
 }
@@ -101,7 +102,7 @@ fn with_a() -> Cluster {
 }
 
 fn listing(cluster: &mut Cluster) -> Vec<CollectionInfo> {
-    on(cluster, 2, async |it| it.list_collections(None).await).unwrap()
+    on(cluster, 2, async |it| it.ddl().list_collections(None).await).unwrap()
 }
 
 /// The `_id`s in each collection.
@@ -138,15 +139,15 @@ fn a_rename_that_calls_off_a_drain_leaves_one_name_whenever_the_move_fails() {
     for head_start in 20..60 {
         let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
         put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-        on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
         let routers = [0, 1, 2].map(|router| cluster.worker(router).router().clone());
         routers.iter().for_each(|router| router.hold(HoldPoint::MoveBegun, None).unwrap());
-        on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap();
+        on(&mut cluster, 1, async |it| it.balancer().remove_group("g1").await).unwrap();
         cluster.pass_until(|_| routers.iter().any(|router| router.parked(HoldPoint::MoveBegun) > 0));
         // The move goes on 50 milliseconds after it was parked.
         routers.iter().for_each(|router| router.lift(HoldPoint::MoveBegun));
         cluster.pass(head_start);
-        on(&mut cluster, 1, async |it| it.rename_collection(A, B, true).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().rename_collection(A, B, true).await).unwrap();
         assert_eq!(contents(&mut cluster), holding([(B, 1)]), "after {head_start} ms");
     }
 }
@@ -156,9 +157,10 @@ fn a_rename_waits_for_an_election_before_it_holds_up_other_groups() {
     for (from, to) in [(STOCK, A), (A, STOCK)] {
         let mut cluster = Cluster::with_stock();
         put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-        on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g0").await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g0").await).unwrap();
         cluster.lose_primary(G2);
-        let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+        let renaming =
+            cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
         cluster.pass(100);
         assert_eq!(cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap().matched, 1);
         put(&mut cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
@@ -174,13 +176,13 @@ fn a_drain_ends_beside_a_collection_that_is_renamed_without_pause() {
     // A move of these takes longer than a rename.
     let documents = (0..2000).map(|id| insert(rawdoc! { "_id": id })).collect();
     on(&mut cluster, 1, async |it| it.write(A, documents, true).await).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     let is_removed = Rc::new(Cell::new(false));
     let should_stop = is_removed.clone();
     let renaming = cluster.start(2, async move |client| {
         while !should_stop.get() {
-            client.begin().await.unwrap().rename_collection(A, B, false).await.unwrap();
-            client.begin().await.unwrap().rename_collection(B, A, false).await.unwrap();
+            client.begin().await.unwrap().ddl().rename_collection(A, B, false).await.unwrap();
+            client.begin().await.unwrap().ddl().rename_collection(B, A, false).await.unwrap();
         }
     });
     remove(&mut cluster, "g1");
@@ -193,14 +195,14 @@ fn a_drain_ends_beside_a_collection_that_is_renamed_without_pause() {
 fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
     let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     cluster.lose(|_, request| match request {
         Request::Transfer(it) if matches!(**it, Transfer::Import(_)) => Lose::Request,
         _ => Lose::Nothing,
     });
-    on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.balancer().remove_group("g1").await).unwrap();
     let mut rename = |(from, to)| {
-        let renamed = on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await);
+        let renamed = on(&mut cluster, 2, async move |it| it.ddl().rename_collection(from, to, false).await);
         renamed.err().map(|code| (from, code))
     };
     let (name, code) = [(A, B), (B, A)].into_iter().cycle().take(20).find_map(&mut rename).unwrap();
@@ -208,7 +210,7 @@ fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
 
     cluster.heal();
     remove(&mut cluster, "g1");
-    on(&mut cluster, 2, async move |it| it.rename_collection(name, C, false).await).unwrap();
+    on(&mut cluster, 2, async move |it| it.ddl().rename_collection(name, C, false).await).unwrap();
 }
 
 fn drain_with_moves_stuck(cluster: &mut Cluster, group: &'static str) {
@@ -216,19 +218,19 @@ fn drain_with_moves_stuck(cluster: &mut Cluster, group: &'static str) {
         Request::Transfer(it) if matches!(**it, Transfer::Import(_)) => Lose::Request,
         _ => Lose::Nothing,
     });
-    on(cluster, 1, async move |it| it.remove_group(group).await).unwrap();
+    on(cluster, 1, async move |it| it.balancer().remove_group(group).await).unwrap();
 }
 
 #[test]
 fn a_restores_rename_is_not_held_up_by_a_drain() {
     let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     drain_with_moves_stuck(&mut cluster, "g1");
     for (from, to) in [(A, B), (B, A)].into_iter().cycle().take(12) {
         let rename = async move |it: &mut Operation| {
-            it.require_permit(Permit { database: "freight".into(), number: 0 });
-            it.rename_collection(from, to, false).await
+            it.ddl().require_permit(Permit { database: "freight".into(), number: 0 });
+            it.ddl().rename_collection(from, to, false).await
         };
         on(&mut cluster, 2, rename).unwrap();
     }
@@ -241,10 +243,10 @@ fn a_restores_rename_is_not_held_up_by_a_drain() {
 fn a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_starts_afresh() {
     let mut cluster = Cluster::with_balancer(3, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     drain_with_moves_stuck(&mut cluster, "g1");
     let is_refused = |&(from, to): &(&'static str, &'static str)| {
-        on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await).is_err()
+        on(&mut cluster, 2, async move |it| it.ddl().rename_collection(from, to, false).await).is_err()
     };
     let (name, other) = [(A, B), (B, A)].into_iter().cycle().take(20).find(is_refused).unwrap();
 
@@ -253,34 +255,34 @@ fn a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_st
         operation.write(C, vec![insert(rawdoc! { "_id": 2 })], true).await.map(|_| operation.succeed())
     };
     cluster.run(1, making).unwrap();
-    let renamed = on(&mut cluster, 2, async move |it| it.rename_collection(name, C, false).await);
+    let renamed = on(&mut cluster, 2, async move |it| it.ddl().rename_collection(name, C, false).await);
     assert_eq!(renamed, Err(Code::ConflictingOperationInProgress));
     cluster.commit(1, id(1), None).unwrap();
 
     cluster.heal();
     remove(&mut cluster, "g1");
-    on(&mut cluster, 1, async move |it| it.move_range(name, RangeChoice::Everything, "g2").await).unwrap();
+    on(&mut cluster, 1, async move |it| it.ddl().move_range(name, RangeChoice::Everything, "g2").await).unwrap();
     drain_with_moves_stuck(&mut cluster, "g2");
-    on(&mut cluster, 2, async move |it| it.rename_collection(name, other, false).await).unwrap();
+    on(&mut cluster, 2, async move |it| it.ddl().rename_collection(name, other, false).await).unwrap();
 }
 
 #[test]
 fn so_does_the_next_drain_of_the_same_group() {
     let mut cluster = Cluster::with_balancer(3, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     drain_with_moves_stuck(&mut cluster, "g1");
     let is_refused = |&(from, to): &(&'static str, &'static str)| {
-        on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await).is_err()
+        on(&mut cluster, 2, async move |it| it.ddl().rename_collection(from, to, false).await).is_err()
     };
     let (name, other) = [(A, B), (B, A)].into_iter().cycle().take(20).find(is_refused).unwrap();
-    on(&mut cluster, 1, async |it| it.stop_draining("g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.balancer().stop_draining("g1").await).unwrap();
     drain_with_moves_stuck(&mut cluster, "g1");
-    on(&mut cluster, 2, async move |it| it.rename_collection(name, other, false).await).unwrap();
+    on(&mut cluster, 2, async move |it| it.ddl().rename_collection(name, other, false).await).unwrap();
 }
 
 async fn replace_b(operation: &mut Operation) -> Result<()> {
-    operation.rename_collection(A, B, true).await
+    operation.ddl().rename_collection(A, B, true).await
 }
 
 #[test]
@@ -302,12 +304,12 @@ fn a_rename_that_others_finished_and_undid_does_not_run_again() {
 #[test]
 fn a_rename_that_was_overtaken_says_so() {
     let overtake = |cluster: &mut Cluster| {
-        on(cluster, 1, async |it| it.create_collection(B).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().create_collection(B).await).unwrap();
         rename(cluster, A, C)
     };
     pause_at_every_step(
         with_a,
-        async |it| it.rename_collection(A, B, false).await,
+        async |it| it.ddl().rename_collection(A, B, false).await,
         overtake,
         |cluster, ours, theirs| {
             assert_ne!(ours.is_ok(), theirs.is_ok());
@@ -336,10 +338,10 @@ fn a_listing_ends_while_renames_never_do_and_shows_each_collection_once() {
     for number in 0..CLIENTS {
         let (mut names, renames) = ([format!("tenant.a{number}"), format!("tenant.b{number}")], renames.clone());
         let first = names[0].clone();
-        on(&mut cluster, 0, async move |it| it.create_collection(&first).await).unwrap();
+        on(&mut cluster, 0, async move |it| it.ddl().create_collection(&first).await).unwrap();
         cluster.start(number % 2, async move |client| {
             loop {
-                client.begin().await.unwrap().rename_collection(&names[0], &names[1], false).await.unwrap();
+                client.begin().await.unwrap().ddl().rename_collection(&names[0], &names[1], false).await.unwrap();
                 renames.set(renames.get() + 1);
                 names.reverse();
             }
@@ -347,7 +349,7 @@ fn a_listing_ends_while_renames_never_do_and_shows_each_collection_once() {
     }
     for _ in 0..20 {
         let (before, listed) =
-            (renames.get(), cluster.start(2, async |client| client.begin().await?.list_collections(None).await));
+            (renames.get(), cluster.start(2, async |client| client.begin().await?.ddl().list_collections(None).await));
         cluster.pass_until(|_| listed.is_done() || renames.get() > before + 20 * CLIENTS);
         assert!(listed.is_done());
         let mut ids: Vec<_> = cluster.finish(listed).unwrap().iter().map(|collection| collection.id).collect();
@@ -360,7 +362,7 @@ fn a_listing_ends_while_renames_never_do_and_shows_each_collection_once() {
 
 /// Has any router that looks finish what it finds.
 fn look(cluster: &mut Cluster) {
-    on(cluster, 1, async |it| it.describe_collection(A).await).unwrap();
+    on(cluster, 1, async |it| it.ddl().describe_collection(A).await).unwrap();
     cluster.pass(200);
 }
 
@@ -372,12 +374,12 @@ fn with_duplicates() -> Cluster {
 
 #[test]
 fn indexes_that_were_asked_for_together_fail_together_whoever_finishes_them() {
-    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
+    let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![lifetime(), unique_port()]).await;
     let helpers: [fn(&mut Cluster); 3] = [
         look,
         |cluster| rename(cluster, A, B).unwrap(),
         |cluster| {
-            on(cluster, 1, async |it| it.drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await)
+            on(cluster, 1, async |it| it.ddl().drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await)
                 .map_or((), drop)
         },
     ];
@@ -395,7 +397,7 @@ fn indexes_that_were_asked_for_together_fail_together_whoever_finishes_them() {
 
 #[test]
 fn indexes_that_a_rename_took_along_are_not_reported_as_failed() {
-    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
+    let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![lifetime(), unique_port()]).await;
     pause_at_every_step(
         with_a,
         create,
@@ -409,8 +411,8 @@ fn indexes_that_a_rename_took_along_are_not_reported_as_failed() {
 
 #[test]
 fn an_index_does_not_fail_with_another_command_that_asked_for_it_too() {
-    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
-    let rival = |cluster: &mut Cluster| on(cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await);
+    let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![lifetime(), unique_port()]).await;
+    let rival = |cluster: &mut Cluster| on(cluster, 1, async |it| it.ddl().create_indexes(A, vec![lifetime()]).await);
     pause_at_every_step(with_duplicates, create, rival, |cluster, ours, theirs| {
         assert!(ours.is_err() && theirs.is_ok());
         assert_eq!(index_names(&listing(cluster)[0]), ["_id_", "at"]);
@@ -420,8 +422,8 @@ fn an_index_does_not_fail_with_another_command_that_asked_for_it_too() {
 #[test]
 fn a_refused_command_makes_no_collection() {
     let (mut cluster, namesake) = (Cluster::new(1), bytes(rawdoc! { "key": { "other": 1 }, "name": "port" }));
-    on(&mut cluster, 0, async |it| it.create_indexes(A, vec![unique_port(), namesake]).await).unwrap_err();
-    on(&mut cluster, 0, async |it| it.shard_collection(A, bytes(rawdoc! { "port": "hashed" }), true).await)
+    on(&mut cluster, 0, async |it| it.ddl().create_indexes(A, vec![unique_port(), namesake]).await).unwrap_err();
+    on(&mut cluster, 0, async |it| it.ddl().shard_collection(A, bytes(rawdoc! { "port": "hashed" }), true).await)
         .unwrap_err();
     assert!(listing(&mut cluster).is_empty());
 }
@@ -434,7 +436,7 @@ fn die_during<T: 'static>(
     for has_balancer in [false, true] {
         let set_up = || {
             let mut cluster = Cluster::with_balancer(1, has_balancer.then_some(BALANCER_PERIOD));
-            on(&mut cluster, 2, async |it| it.create_indexes(A, vec![unique_port()]).await).unwrap();
+            on(&mut cluster, 2, async |it| it.ddl().create_indexes(A, vec![unique_port()]).await).unwrap();
             put(&mut cluster, 2, A, rawdoc! { "_id": 1, "port": 1 }).unwrap();
             cluster
         };
@@ -448,7 +450,7 @@ fn die_during<T: 'static>(
 /// Whether the third router's write is accepted, and what the first lists. Only a balancer lets the write come first.
 fn write_and_list(cluster: &mut Cluster, has_balancer: bool, document: RawDocumentBuf) -> (bool, CollectionInfo) {
     let early = has_balancer.then(|| put(cluster, 2, A, document.clone()));
-    let listed = on(cluster, 0, async |it| it.list_collections(Some("freight")).await).unwrap().remove(0);
+    let listed = on(cluster, 0, async |it| it.ddl().list_collections(Some("freight")).await).unwrap().remove(0);
     (early.unwrap_or_else(|| put(cluster, 2, A, document)).is_ok(), listed)
 }
 
@@ -456,7 +458,7 @@ fn write_and_list(cluster: &mut Cluster, has_balancer: bool, document: RawDocume
 fn a_listed_validator_is_enforced_wherever_its_router_dies() {
     let options = bytes(rawdoc! { "validator": { "port": { "$gte": 0 } } });
     die_during(
-        async |it| it.modify_collection(A, Modification { options, index: None }).await,
+        async |it| it.ddl().modify_collection(A, Modification { options, index: None }).await,
         |cluster, has_balancer| {
             let (is_accepted, listed) = write_and_list(cluster, has_balancer, rawdoc! { "_id": 2, "port": -1 });
             assert_eq!(is_accepted, trusted(&listed.options).is_empty());
@@ -466,7 +468,7 @@ fn a_listed_validator_is_enforced_wherever_its_router_dies() {
 
 #[test]
 fn a_dropped_index_is_not_enforced_wherever_its_router_dies() {
-    let drop_it = async |it: &mut Operation| it.drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await;
+    let drop_it = async |it: &mut Operation| it.ddl().drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await;
     die_during(drop_it, |cluster, has_balancer| {
         let (is_accepted, listed) = write_and_list(cluster, has_balancer, rawdoc! { "_id": 2, "port": 1 });
         assert_eq!(is_accepted, listed.indexes.len() == 1);
@@ -487,17 +489,17 @@ fn by_name(name: &str) -> IndexChoice {
 
 fn with_lifetime() -> Cluster {
     let mut cluster = with_a();
-    on(&mut cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().create_indexes(A, vec![lifetime()]).await).unwrap();
     cluster
 }
 
 async fn convert(operation: &mut Operation) -> Result<bool> {
-    operation.make_index_unique(A, by_name("at")).await
+    operation.ddl().make_index_unique(A, by_name("at")).await
 }
 
 fn change_index(cluster: &mut Cluster, name: &str, changes: RawDocumentBuf) -> Result<(), Code> {
     let change = Modification { options: bytes(rawdoc! {}), index: Some((by_name(name), bytes(changes))) };
-    on(cluster, 2, async |it| it.modify_collection(A, change).await).map(drop)
+    on(cluster, 2, async |it| it.ddl().modify_collection(A, change).await).map(drop)
 }
 
 /// Whether a document with an old date outlives a pass of expiry.
@@ -528,10 +530,10 @@ fn a_lifetime_that_is_set_during_a_conversion_holds() {
 #[test]
 fn a_conversion_leaves_nothing_once_its_index_or_its_collection_has_gone() {
     let changes: [fn(&mut Cluster); 2] = [
-        |cluster| on(cluster, 1, async |it| it.drop_indexes(A, by_name("at")).await).map(drop).unwrap(),
+        |cluster| on(cluster, 1, async |it| it.ddl().drop_indexes(A, by_name("at")).await).map(drop).unwrap(),
         |cluster| {
             put(cluster, 1, B, rawdoc! { "_id": 1 }).unwrap();
-            on(cluster, 1, async |it| it.rename_collection(B, A, true).await).unwrap();
+            on(cluster, 1, async |it| it.ddl().rename_collection(B, A, true).await).unwrap();
         },
     ];
     for change in changes {
@@ -564,7 +566,7 @@ fn a_unique_copy_stays_until_its_index_is_unique_wherever_a_conversion_dies() {
     let set_up = || {
         let mut cluster = with_lifetime();
         let copy = bytes(rawdoc! { "key": { "at": 1 }, "name": "at.conversion", "unique": true });
-        on(&mut cluster, 1, async |it| it.create_indexes(A, vec![copy]).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().create_indexes(A, vec![copy]).await).unwrap();
         cluster
     };
     die_at_every_step(set_up, convert, |cluster| {
@@ -582,11 +584,11 @@ fn no_change_is_acknowledged_to_an_index_whose_build_fails() {
         cluster
     };
     let changes: [Meddling; 2] = [
-        |cluster| on(cluster, 1, async |it| it.make_index_unique(A, by_name("port")).await).map(drop),
+        |cluster| on(cluster, 1, async |it| it.ddl().make_index_unique(A, by_name("port")).await).map(drop),
         |cluster| change_index(cluster, "port", rawdoc! { "hidden": true }),
     ];
     for change in changes {
-        let create = async |it: &mut Operation| it.create_indexes(A, vec![unique_port()]).await;
+        let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![unique_port()]).await;
         pause_at_every_step(set_up, create, change, |_, _, answer| assert_eq!(answer, Err(Code::IndexNotFound)));
     }
 }
@@ -597,7 +599,7 @@ fn a_sharding_that_prepare_unique_rules_out_leaves_no_index() {
         |cluster| change_index(cluster, "at", rawdoc! { "prepareUnique": true }),
         |cluster| {
             let spec = bytes(rawdoc! { "key": { "dock": 1 }, "prepareUnique": true });
-            on(cluster, 1, async |it| it.create_indexes(A, vec![spec]).await).map(drop)
+            on(cluster, 1, async |it| it.ddl().create_indexes(A, vec![spec]).await).map(drop)
         },
     ];
     for change in changes {
@@ -682,7 +684,7 @@ fn a_command_fails_for_the_loss_of_another_group_only_if_its_writes_had_moved_th
         });
         cluster.pass(100);
         if has_moved {
-            on(&mut cluster, 1, async move |it| it.move_range(A, RangeChoice::Everything, name).await).unwrap();
+            on(&mut cluster, 1, async move |it| it.ddl().move_range(A, RangeChoice::Everything, name).await).unwrap();
         }
         cluster.form_again(other);
         crate::losses::accept_loss_of(&mut cluster, other);
@@ -709,7 +711,7 @@ fn merge_batches_its_writes() {
 fn out_leaves_no_collection_whenever_its_time_runs_out() {
     for limit in 1.. {
         let mut cluster = with_a();
-        on(&mut cluster, 1, async |it| it.create_indexes(B, vec![unique_port()]).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().create_indexes(B, vec![unique_port()]).await).unwrap();
         let outcome = cluster.run(0, async move |mut client| {
             client.context.time_limit = Some(Duration::from_millis(limit));
             out_to_b(&mut client.begin().await?).await
@@ -725,16 +727,19 @@ fn out_leaves_no_collection_whenever_its_time_runs_out() {
 #[test]
 fn out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile() {
     let changes: [fn(&mut Cluster); 3] = [
-        |cluster| on(cluster, 1, async |it| it.create_indexes(B, vec![unique_port()]).await).map(drop).unwrap(),
+        |cluster| on(cluster, 1, async |it| it.ddl().create_indexes(B, vec![unique_port()]).await).map(drop).unwrap(),
         |cluster| {
             let options = bytes(rawdoc! { "validator": { "port": 1 } });
-            on(cluster, 1, async |it| it.create_collection(B).await).unwrap();
-            on(cluster, 1, async |it| it.modify_collection(B, Modification { options, index: None }).await).unwrap();
+            on(cluster, 1, async |it| it.ddl().create_collection(B).await).unwrap();
+            on(cluster, 1, async |it| it.ddl().modify_collection(B, Modification { options, index: None }).await)
+                .unwrap();
         },
-        |cluster| on(cluster, 1, async |it| it.shard_collection(B, bytes(rawdoc! { "_id": 1 }), false).await).unwrap(),
+        |cluster| {
+            on(cluster, 1, async |it| it.ddl().shard_collection(B, bytes(rawdoc! { "_id": 1 }), false).await).unwrap()
+        },
     ];
     let definition = |cluster: &mut Cluster| {
-        let it = on(cluster, 1, async |it| it.describe_collection(B).await).unwrap().unwrap();
+        let it = on(cluster, 1, async |it| it.ddl().describe_collection(B).await).unwrap().unwrap();
         (it.options, it.indexes, it.shard_key)
     };
     for (exists, change) in [false, true].into_iter().flat_map(|exists| changes.map(|change| (exists, change))) {
@@ -767,7 +772,12 @@ fn no_index_that_out_has_passed_on_is_reported_as_refused() {
         let has_index = listing(cluster)[0].indexes.len() > 1;
         assert!(outcome == Err(Code::HostUnreachable) || outcome.is_ok() == has_index, "{outcome:?}");
     };
-    pause_at_every_step(with_a, async |it| it.create_indexes(A, vec![lifetime()]).await.map(drop), replace, check);
+    pause_at_every_step(
+        with_a,
+        async |it| it.ddl().create_indexes(A, vec![lifetime()]).await.map(drop),
+        replace,
+        check,
+    );
     pause_at_every_step(with_a, shard_a, replace, check);
 }
 
@@ -781,7 +791,7 @@ fn an_index_that_out_has_passed_on_in_another_database_is_not_reported_as_refuse
             on(cluster, 1, async move |it| it.aggregate(ARCHIVED, &pipeline, None, Batching::default()).await).unwrap();
         }
     };
-    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime()]).await.map(drop);
+    let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![lifetime()]).await.map(drop);
     pause_at_every_step(with_a, create, replace, |_, outcome, ()| {
         assert!(matches!(outcome, Ok(()) | Err(Code::HostUnreachable)), "{outcome:?}");
     });
@@ -790,10 +800,10 @@ fn an_index_that_out_has_passed_on_in_another_database_is_not_reported_as_refuse
 #[test]
 fn an_index_of_another_collection_casts_no_doubt_on_a_build_that_was_dropped() {
     let meanwhile = |cluster: &mut Cluster| {
-        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
-        on(cluster, 1, async |it| it.create_indexes(B, vec![lifetime()]).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().drop_collection(A).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().create_indexes(B, vec![lifetime()]).await).unwrap();
     };
-    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime()]).await.map(drop);
+    let create = async |it: &mut Operation| it.ddl().create_indexes(A, vec![lifetime()]).await.map(drop);
     pause_at_every_step(with_a, create, meanwhile, |_, outcome, ()| {
         assert!(matches!(outcome, Ok(()) | Err(Code::IndexBuildAborted)), "{outcome:?}");
     });
@@ -811,7 +821,7 @@ fn a_dropped_database_keeps_no_collection_that_was_renamed_within_it() {
     let dodge = |cluster: &mut Cluster| rename(cluster, B, C).ok();
     pause_at_every_step(
         set_up,
-        async |it| it.drop_database("freight").await,
+        async |it| it.ddl().drop_database("freight").await,
         dodge,
         |cluster, outcome, _| {
             assert_eq!((outcome, contents(cluster)), (Ok(()), holding([])));
@@ -834,7 +844,7 @@ fn a_dropped_database_keeps_every_write_from_some_moment_on_and_none_from_before
             let making = cluster.start(2, write);
             cluster.pass(head_start);
             cluster.paused = Some(2);
-            let dropping = cluster.start(0, async |client| client.begin().await?.drop_database("freight").await);
+            let dropping = cluster.start(0, async |client| client.begin().await?.ddl().drop_database("freight").await);
             cluster.pass(steps);
             let was_done = dropping.is_done();
             cluster.paused = Some(0);
@@ -863,18 +873,18 @@ fn with_database() -> Cluster {
 
 fn define_view(cluster: &mut Cluster, name: &'static str, source: &str) -> bool {
     let view = View::new(source, Vec::new());
-    on(cluster, 2, async |it| it.define_view(name, view, ViewChange::Create).await).is_ok()
+    on(cluster, 2, async |it| it.ddl().define_view(name, view, ViewChange::Create).await).is_ok()
 }
 
 fn count_views(cluster: &mut Cluster) -> usize {
-    on(cluster, 2, async |it| it.list_contents(None).await).unwrap().views.len()
+    on(cluster, 2, async |it| it.ddl().list_contents(None).await).unwrap().views.len()
 }
 
 #[test]
 fn a_database_is_dropped_whole_or_not_at_all_wherever_its_router_dies() {
     die_at_every_step(
         with_database,
-        async |it| it.drop_database("freight").await,
+        async |it| it.ddl().drop_database("freight").await,
         |cluster| {
             cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
             let left = (listing(cluster).len(), count_views(cluster));
@@ -887,15 +897,15 @@ fn a_database_is_dropped_whole_or_not_at_all_wherever_its_router_dies() {
 fn a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards() {
     for steps in 0..40 {
         let mut cluster = with_database();
-        let dropping = cluster.start(1, async |client| client.begin().await?.drop_database("freight").await);
+        let dropping = cluster.start(1, async |client| client.begin().await?.ddl().drop_database("freight").await);
         cluster.pass(steps);
         cluster.paused = Some(1);
-        let is_saved = on(&mut cluster, 2, async |it| it.rename_collection(B, "other.b", false).await).is_ok();
+        let is_saved = on(&mut cluster, 2, async |it| it.ddl().rename_collection(B, "other.b", false).await).is_ok();
         cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
         if !listing(&mut cluster).iter().any(|collection| collection.namespace == A) {
             put(&mut cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
             assert!(define_view(&mut cluster, C, "b"));
-            let returned = on(&mut cluster, 2, async |it| it.rename_collection("other.b", B, false).await);
+            let returned = on(&mut cluster, 2, async |it| it.ddl().rename_collection("other.b", B, false).await);
             assert_eq!(returned.is_ok(), is_saved);
             let before = contents(&mut cluster);
             cluster.paused = None;
@@ -915,16 +925,17 @@ fn a_collection_that_comes_back_as_its_databases_drop_ends_keeps_the_writes_that
             cluster.pass(steps);
         };
         // It has found no drop under way.
-        let returning = cluster.start(1, async |it| it.begin().await?.rename_collection("other.a", A, false).await);
+        let returning =
+            cluster.start(1, async |it| it.begin().await?.ddl().rename_collection("other.a", A, false).await);
         pass(&mut cluster, 1, 1);
-        let dropping = cluster.start(0, async |it| it.begin().await?.drop_database("freight").await);
+        let dropping = cluster.start(0, async |it| it.begin().await?.ddl().drop_database("freight").await);
         pass(&mut cluster, 0, first);
         cluster.awake = Some(2);
-        on(&mut cluster, 2, async |it| it.rename_collection(A, "other.a", false).await).ok();
+        on(&mut cluster, 2, async |it| it.ddl().rename_collection(A, "other.a", false).await).ok();
         pass(&mut cluster, 0, second);
         cluster.awake = Some(1);
         cluster.finish(returning).ok();
-        let helping = cluster.start(2, async |it| it.begin().await?.rename_collection(C, B, false).await);
+        let helping = cluster.start(2, async |it| it.begin().await?.ddl().rename_collection(C, B, false).await);
         pass(&mut cluster, 2, help);
         (cluster.awake, cluster.paused) = (None, Some(2));
         cluster.finish(dropping).unwrap();
@@ -940,13 +951,13 @@ fn a_collection_that_comes_back_as_its_databases_drop_ends_keeps_the_writes_that
 fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
     die_at_every_step(
         with_database,
-        async |it| it.drop_database("freight").await,
+        async |it| it.ddl().drop_database("freight").await,
         |cluster| {
             let shift = |cluster: &mut Cluster, from, to| {
-                on(cluster, 2, async move |it| it.rename_collection(from, to, false).await)
+                on(cluster, 2, async move |it| it.ddl().rename_collection(from, to, false).await)
             };
             if shift(cluster, B, "other.b").is_ok() {
-                on(cluster, 2, async |it| it.drop_database("freight").await).unwrap();
+                on(cluster, 2, async |it| it.ddl().drop_database("freight").await).unwrap();
                 shift(cluster, "other.b", B).unwrap();
                 cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
                 assert_eq!(contents(cluster), holding([(B, 1)]));
@@ -957,10 +968,11 @@ fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
 
 #[test]
 fn a_collection_that_others_have_dropped_is_not_created_again() {
-    let drop_it = |cluster: &mut Cluster| on(cluster, 1, async |it| it.drop_collection(A).await).unwrap().is_some();
+    let drop_it =
+        |cluster: &mut Cluster| on(cluster, 1, async |it| it.ddl().drop_collection(A).await).unwrap().is_some();
     pause_at_every_step(
         || Cluster::new(1),
-        async |it| it.create_collection(A).await,
+        async |it| it.ddl().create_collection(A).await,
         drop_it,
         |cluster, outcome, was_dropped| {
             assert_eq!((outcome, listing(cluster).is_empty()), (Ok(true), was_dropped));
@@ -977,7 +989,7 @@ fn a_view_that_others_have_made_again_is_not_dropped_again() {
     };
     pause_at_every_step(
         set_up,
-        async |it| it.drop_collection(B).await,
+        async |it| it.ddl().drop_collection(B).await,
         |cluster| define_view(cluster, B, "c"),
         |cluster, _, is_made| {
             assert_eq!(count_views(cluster), usize::from(is_made));
@@ -990,7 +1002,7 @@ fn a_collection_that_was_made_in_a_removed_group_is_read_through_the_router_that
     for steps in 0..12 {
         let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
         // Not the first router, whose balancer would bring its route up to date.
-        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(A).await);
+        let creating = cluster.start(2, async |client| client.begin().await?.ddl().create_collection(A).await);
         cluster.pass(steps);
         cluster.paused = Some(2);
         remove(&mut cluster, "g0");
@@ -1014,10 +1026,10 @@ fn a_collection_that_is_made_again_in_a_closing_group_does_not_repeat_a_write_to
     for steps in 0..16 {
         let mut cluster = Cluster::with_balancer(4, Some(BALANCER_PERIOD)).split_by_site();
         retry(&mut cluster);
-        on(&mut cluster, 1, async |it| it.drop_collection(STOCK).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().drop_collection(STOCK).await).unwrap();
         // So that it is the turn of g3, which has had no part in it.
         [A, B].into_iter().for_each(|other| put(&mut cluster, 1, other, rawdoc! { "_id": 1 }).unwrap());
-        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(STOCK).await);
+        let creating = cluster.start(2, async |client| client.begin().await?.ddl().create_collection(STOCK).await);
         cluster.pass(steps);
         cluster.paused = Some(2);
         remove(&mut cluster, "g3");
@@ -1048,11 +1060,11 @@ fn put_in_transaction(cluster: &mut Cluster, number: i32, namespaces: &'static [
 const TAKERS: [fn(&mut Cluster) -> bool; 3] = [
     |cluster| {
         let options = bytes(rawdoc! { "validator": { "port": 1 } });
-        on(cluster, 1, async |it| it.create_with_options(A, options).await).is_ok()
+        on(cluster, 1, async |it| it.ddl().create_with_options(A, options).await).is_ok()
     },
     |cluster| define_view(cluster, A, "nothing"),
     |cluster| {
-        on(cluster, 1, async |it| it.create_collection(C).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().create_collection(C).await).unwrap();
         rename(cluster, C, A).is_ok()
     },
 ];
@@ -1064,8 +1076,8 @@ fn an_aborted_transaction_leaves_no_collection() {
         put_in_transaction(&mut cluster, 1, &[A]);
         assert_eq!(cluster.status(1, id(1)), Status::Aborted);
         assert!(listing(&mut cluster).is_empty());
-        assert!(on(&mut cluster, 1, async |it| it.list_databases().await).unwrap().is_empty());
-        assert!(on(&mut cluster, 1, async |it| it.describe_collection(A).await).unwrap().is_none());
+        assert!(on(&mut cluster, 1, async |it| it.ddl().list_databases().await).unwrap().is_empty());
+        assert!(on(&mut cluster, 1, async |it| it.ddl().describe_collection(A).await).unwrap().is_none());
         assert_eq!(rename(&mut cluster, A, B), Err(Code::NamespaceNotFound));
         assert!(take(&mut cluster));
     }
@@ -1082,11 +1094,12 @@ fn a_backup_has_a_new_collection_only_if_a_write_to_it_had_committed_by_its_time
     cluster.commit(0, id(3), None).unwrap();
     let delete = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
     on(&mut cluster, 0, async |it| it.write(EMPTIED, vec![delete], true).await).unwrap();
-    let at = Some(on(&mut cluster, 1, async |it| it.hold_snapshot().await).unwrap());
+    let at = Some(on(&mut cluster, 1, async |it| it.admin().hold_snapshot().await).unwrap());
     assert!(define_view(&mut cluster, A, "nothing"));
     cluster.commit(0, id(2), None).unwrap();
-    let list =
-        async move |it: Client| it.in_mode(id(9).session, Mode::Snapshot { at }).begin().await?.list_snapshot().await;
+    let list = async move |it: Client| {
+        it.in_mode(id(9).session, Mode::Snapshot { at }).begin().await?.admin().list_snapshot().await
+    };
     let listed: BTreeSet<_> = cluster.run(1, list).unwrap().collections.into_iter().map(|it| it.namespace).collect();
     assert_eq!(listed, [B, EMPTIED].map(String::from).into());
 }
@@ -1175,7 +1188,7 @@ fn no_insert_is_lost_while_a_command_takes_the_name_of_an_unused_collection() {
     let write = |cluster: &mut Cluster| put(cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
     pause_at_every_step(
         set_up,
-        async |it| it.create_collection(A).await,
+        async |it| it.ddl().create_collection(A).await,
         write,
         |cluster, outcome, ()| {
             assert!(outcome.is_ok());
@@ -1196,7 +1209,7 @@ fn an_unused_collection_does_not_hold_up_the_removal_of_its_group() {
 // Sharding.
 
 async fn shard_a(operation: &mut Operation) -> Result<()> {
-    operation.shard_collection(A, bytes(rawdoc! { "port": 1 }), false).await
+    operation.ddl().shard_collection(A, bytes(rawdoc! { "port": 1 }), false).await
 }
 
 #[test]
@@ -1224,12 +1237,15 @@ fn sharding_that_a_rival_overtakes_leaves_no_index() {
     let rivals: [fn(&mut Cluster) -> bool; 2] = [
         |cluster| {
             let unique_site = bytes(rawdoc! { "key": { "site": 1 }, "name": "site", "prepareUnique": true });
-            on(cluster, 1, async |it| it.create_indexes(A, vec![unique_site]).await).is_ok()
+            on(cluster, 1, async |it| it.ddl().create_indexes(A, vec![unique_site]).await).is_ok()
         },
-        |cluster| on(cluster, 1, async |it| it.shard_collection(A, bytes(rawdoc! { "site": 1 }), false).await).is_ok(),
+        |cluster| {
+            on(cluster, 1, async |it| it.ddl().shard_collection(A, bytes(rawdoc! { "site": 1 }), false).await).is_ok()
+        },
     ];
     for (rival, unique) in rivals.into_iter().flat_map(|rival| [(rival, true), (rival, false)]) {
-        let shard = async move |it: &mut Operation| it.shard_collection(A, bytes(rawdoc! { "port": 1 }), unique).await;
+        let shard =
+            async move |it: &mut Operation| it.ddl().shard_collection(A, bytes(rawdoc! { "port": 1 }), unique).await;
         pause_at_every_step(with_a, shard, rival, |cluster, ours, theirs| {
             let listed = listing(cluster).remove(0);
             let names = index_names(&listed);
@@ -1247,7 +1263,7 @@ fn sharding_is_finished_or_withdrawn_wherever_its_router_dies() {
             put(&mut cluster, 2, A, second.clone()).unwrap();
             cluster
         };
-        let shard = async |it: &mut Operation| it.shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await;
+        let shard = async |it: &mut Operation| it.ddl().shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await;
         die_at_every_step(set_up, shard, |cluster| {
             cluster.pass(40 * BALANCER_PERIOD.as_millis() as u64);
             let listed = listing(cluster).remove(0);
@@ -1261,7 +1277,7 @@ fn sharding_is_finished_or_withdrawn_wherever_its_router_dies() {
 }
 
 async fn shard_a_uniquely(operation: &mut Operation) -> Result<()> {
-    operation.shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await
+    operation.ddl().shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await
 }
 
 #[test]
@@ -1296,12 +1312,12 @@ fn sharding_is_not_refused_once_another_router_has_begun_its_index_again() {
             on(cluster, 2, async |it| it.write(A, vec![change], true).await).unwrap();
             // This first finishes any sharding that it finds. Its router dies on the way.
             let index = bytes(rawdoc! { "key": { "port": 1, "berth": 1 }, "name": "berth", "unique": true });
-            cluster.start(1, async |client| client.begin().await?.create_indexes(A, vec![index]).await);
+            cluster.start(1, async |client| client.begin().await?.ddl().create_indexes(A, vec![index]).await);
             cluster.pass(head_start);
             cluster.kill_router(1);
         };
         pause_at_every_step(with_duplicates, shard_a_uniquely, mend_and_help, |cluster, outcome, ()| {
-            on(cluster, 2, async |it| it.describe_collection(A).await).unwrap();
+            on(cluster, 2, async |it| it.ddl().describe_collection(A).await).unwrap();
             cluster.pass(200);
             assert_eq!(index_names(&listing(cluster)[0]).contains(&"port_1"), outcome.is_ok(), "{outcome:?}");
         });
@@ -1314,7 +1330,8 @@ fn sharding_that_the_balancer_finished_still_succeeds_and_spreads() {
         let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
         put(&mut cluster, 2, A, rawdoc! { "port": 1 }).unwrap();
         let key = bytes(rawdoc! { "port": "hashed" });
-        let sharding = cluster.start(1, async |client| client.begin().await?.shard_collection(A, key, false).await);
+        let sharding =
+            cluster.start(1, async |client| client.begin().await?.ddl().shard_collection(A, key, false).await);
         cluster.pass(steps);
         cluster.paused = Some(1);
         cluster.pass(20 * BALANCER_PERIOD.as_millis() as u64);
@@ -1331,11 +1348,11 @@ fn sharding_ends_though_each_move_that_it_calls_off_is_followed_by_another() {
     let mut cluster = Cluster::new(2);
     let documents = (0..5000).map(|id| insert(rawdoc! { "_id": id, "port": id })).collect();
     on(&mut cluster, 1, async |it| it.write(A, documents, true).await).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     let movers = cluster.worker(2).router().clone();
     movers.hold(HoldPoint::MoveBegun, None).unwrap();
     for _ in 0..MOVERS {
-        cluster.start(2, async |client| client.begin().await?.move_range(A, RangeChoice::Everything, "g0").await);
+        cluster.start(2, async |client| client.begin().await?.ddl().move_range(A, RangeChoice::Everything, "g0").await);
         cluster.pass(1);
     }
     on(&mut cluster, 0, shard_a).unwrap();
@@ -1348,7 +1365,7 @@ fn a_view_does_not_hold_up_the_removal_of_its_view_holder() {
     for group in ["g0", "g1"] {
         let mut cluster = with_database();
         remove(&mut cluster, group);
-        on(&mut cluster, 1, async |it| it.drop_collection(C).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().drop_collection(C).await).unwrap();
         assert_eq!(count_views(&mut cluster), 0);
     }
 }
@@ -1357,11 +1374,12 @@ fn a_view_does_not_hold_up_the_removal_of_its_view_holder() {
 fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
     let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
-    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     cluster.pass(10);
     let mover = cluster.worker(1).router().clone();
     mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
-    let moving = cluster.start(1, async |it| it.begin().await?.move_range(A, RangeChoice::Everything, "g0").await);
+    let moving =
+        cluster.start(1, async |it| it.begin().await?.ddl().move_range(A, RangeChoice::Everything, "g0").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) > 0);
 
     // The last router asks the donor for its choice, and is paused before it has an answer.
@@ -1372,7 +1390,7 @@ fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
             Lose::Nothing
         }
     });
-    let aborting = cluster.start(2, async |it| it.begin().await?.abort_move(A).await);
+    let aborting = cluster.start(2, async |it| it.begin().await?.ddl().abort_move(A).await);
     cluster.pass(10);
     cluster.paused = Some(2);
     // The mover records the handover, and every word of it to the recipient is held up until the donor has gone.
@@ -1400,7 +1418,7 @@ fn listings_around(set_up: impl Fn(&mut Cluster), meanwhile: impl Fn(&mut Cluste
         set_up(&mut cluster);
         cluster
     };
-    let list = async |it: &mut Operation| it.list_collections(Some("freight")).await;
+    let list = async |it: &mut Operation| it.ddl().list_collections(Some("freight")).await;
     pause_at_every_step(set_up, list, meanwhile, |_, listed, ()| {
         let names: Vec<_> = listed.unwrap().into_iter().map(|it| it.namespace).collect();
         assert!(shows.iter().any(|allowed| names == *allowed), "{names:?}");
@@ -1422,7 +1440,8 @@ fn a_listing_shows_a_new_collection_that_is_replaced_meanwhile() {
         insert_in_transaction(cluster, 1, A);
         cluster.commit(1, id(1), None).unwrap();
     };
-    let replace = |cluster: &mut _| on(cluster, 1, async |it| it.rename_collection("other.a", A, true).await).unwrap();
+    let replace =
+        |cluster: &mut _| on(cluster, 1, async |it| it.ddl().rename_collection("other.a", A, true).await).unwrap();
     listings_around(set_up, replace, &[&[A]]);
 }
 
@@ -1444,14 +1463,14 @@ fn a_listing_shows_all_of_the_collections_that_a_transaction_made_or_none() {
 fn a_database_is_listed_while_a_collection_takes_over_from_its_only_view() {
     let set_up = || {
         let (mut cluster, view) = (Cluster::new(1), View::new("c", Vec::new()));
-        on(&mut cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
+        on(&mut cluster, 1, async |it| it.ddl().define_view(A, view, ViewChange::Create).await).unwrap();
         cluster
     };
     let take_over = |cluster: &mut Cluster| {
         put(cluster, 1, B, rawdoc! {}).unwrap();
-        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().drop_collection(A).await).unwrap();
     };
-    let list = async |it: &mut Operation| it.list_databases().await;
+    let list = async |it: &mut Operation| it.ddl().list_databases().await;
     pause_at_every_step(set_up, list, take_over, |_, listed, ()| assert_eq!(listed.unwrap(), ["freight"]));
 }
 
@@ -1464,10 +1483,10 @@ fn a_name_that_becomes_a_view_is_not_listed_twice() {
     };
     let replace = |cluster: &mut Cluster| {
         let view = View::new("c", Vec::new());
-        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
-        on(cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().drop_collection(A).await).unwrap();
+        on(cluster, 1, async |it| it.ddl().define_view(A, view, ViewChange::Create).await).unwrap();
     };
-    let list = async |it: &mut Operation| it.list_contents(Some("freight")).await;
+    let list = async |it: &mut Operation| it.ddl().list_contents(Some("freight")).await;
     pause_at_every_step(set_up, list, replace, |_, listed, ()| {
         let Contents { collections, views } = listed.unwrap();
         assert_eq!(collections.len() + views.len(), 1);
@@ -1477,7 +1496,7 @@ fn a_name_that_becomes_a_view_is_not_listed_twice() {
 #[test]
 fn an_insert_is_not_refused_for_the_shard_key_of_a_dropped_collection() {
     let mut cluster = Cluster::with_stock();
-    on(&mut cluster, 1, async |it| it.drop_collection(STOCK).await).unwrap();
+    on(&mut cluster, 1, async |it| it.ddl().drop_collection(STOCK).await).unwrap();
     let stamped = cluster.run(0, async |client| {
         let mut operation = client.begin().await?;
         operation.write_options.fills_timestamps = true;
@@ -1492,8 +1511,8 @@ fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it(
     for is_replaced in [false, true] {
         let mut cluster = Cluster::new(2);
         for (namespace, group) in [(A, "g0"), (B, "g1"), (C, "g0")] {
-            on(&mut cluster, 1, async move |it| it.create_collection(namespace).await).unwrap();
-            on(&mut cluster, 1, async move |it| it.move_range(namespace, RangeChoice::Everything, group).await)
+            on(&mut cluster, 1, async move |it| it.ddl().create_collection(namespace).await).unwrap();
+            on(&mut cluster, 1, async move |it| it.ddl().move_range(namespace, RangeChoice::Everything, group).await)
                 .unwrap();
         }
         // It is prepared for `A`, and its vote for `B` is held up.
@@ -1507,8 +1526,8 @@ fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it(
         let seen_after = cluster.start(2, async move |client| {
             let mut operation = client.begin().await?;
             match is_replaced {
-                true => operation.rename_collection(C, A, true).await?,
-                false => drop(operation.drop_collection(A).await?),
+                true => operation.ddl().rename_collection(C, A, true).await?,
+                false => drop(operation.ddl().drop_collection(A).await?),
             }
             operation.count(B, query(rawdoc! {}), 0, None).await
         });
@@ -1525,13 +1544,14 @@ fn a_move_of_such_a_collection_does_not_spin_while_it_waits() {
     let mut has_waited = false;
     for steps in 0..12 {
         let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
-        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(A).await);
+        let creating = cluster.start(2, async |client| client.begin().await?.ddl().create_collection(A).await);
         cluster.pass(steps);
         cluster.paused = Some(2);
         remove(&mut cluster, "g0");
         (cluster.paused, cluster.awake) = (None, Some(2));
         cluster.finish(creating).unwrap();
-        let moving = cluster.start(2, async |it| it.begin().await?.move_range(A, RangeChoice::Everything, "g1").await);
+        let moving =
+            cluster.start(2, async |it| it.begin().await?.ddl().move_range(A, RangeChoice::Everything, "g1").await);
         let asked = Rc::new(Cell::new(0));
         let counting = asked.clone();
         cluster.lose(move |to, _| {

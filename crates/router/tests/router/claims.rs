@@ -51,7 +51,7 @@ fn assert_all_are_spent(cluster: &mut Cluster, number: u64) {
 }
 
 pub(crate) fn remove_group(cluster: &mut Cluster, group: u32) {
-    let remove = async move |client: Client| client.begin().await?.remove_group(&format!("g{group}")).await;
+    let remove = async move |client: Client| client.begin().await?.balancer().remove_group(&format!("g{group}")).await;
     while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
         cluster.pass(200);
     }
@@ -198,7 +198,7 @@ fn a_move_of_claim_replicas_outlives_its_router_and_every_primary_at_any_step() 
         };
         cluster.requests.clear();
         cluster.start_group(G1);
-        cluster.start(0, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await);
+        cluster.start(0, async |client| client.begin().await?.ddl().add_group("g1", vec!["g1".into()]).await);
         cluster.pass_until(|cluster| cluster.requests.iter().filter(|(_, it)| is_step(it)).count() > fatal_step);
         cluster.kill_router(0);
         [G0, G1, GroupId::CATALOG].into_iter().for_each(|group| cluster.elect(group));
@@ -217,7 +217,7 @@ fn a_move_of_claim_replicas_outlives_its_router_and_every_primary_at_any_step() 
 fn claim_replicas_that_have_moved_are_found_without_the_catalog() {
     let mut cluster = Cluster::new(1);
     cluster.add_group(1);
-    cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap();
+    cluster.run(2, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
     cluster.lose_primary(GroupId::CATALOG);
     commit_in_each_session(&mut cluster, 1);
 }
@@ -233,7 +233,7 @@ fn a_group_that_has_forgotten_its_claim_replicas_is_given_them_again() {
 fn a_group_that_was_formed_again_has_its_claim_replicas_before_they_are_needed() {
     let mut cluster = Cluster::new(2);
     cluster.form_again(G0);
-    cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await).unwrap();
     cluster.pass(3000);
     cluster.lose_primary(GroupId::CATALOG);
     commit_in_each_session(&mut cluster, 1);
@@ -292,7 +292,7 @@ fn groups_that_are_added_and_removed_at_once_lose_no_claim() {
     let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200)));
     commit_in_each_session(&mut cluster, 1);
     for name in ["g0", "g1"] {
-        cluster.run(0, async move |client| client.begin().await?.remove_group(name).await).unwrap();
+        cluster.run(0, async move |client| client.begin().await?.balancer().remove_group(name).await).unwrap();
     }
     cluster.requests.clear();
     cluster.pass_until(|cluster| {
@@ -302,7 +302,8 @@ fn groups_that_are_added_and_removed_at_once_lose_no_claim() {
     let added = [1, 2].map(|router| {
         let name = format!("g{}", router + 2);
         cluster.start_group(GroupId(router as u32 + 2));
-        cluster.start(router, async move |client| client.begin().await?.add_group(&name, vec![name.clone()]).await)
+        cluster
+            .start(router, async move |client| client.begin().await?.ddl().add_group(&name, vec![name.clone()]).await)
     });
     assert_all_are_spent(&mut cluster, 1);
     commit_in_each_session(&mut cluster, 2);
@@ -327,7 +328,7 @@ fn a_catalog_that_has_forgotten_moves_of_claim_replicas_is_reminded() {
     let disk = cluster.store_of(GroupId::CATALOG);
     cluster.add_group(1);
     cluster.vouch_for(GroupId::CATALOG, disk);
-    cluster.run(0, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().add_group("g1", vec!["g1".into()]).await).unwrap();
     cluster.add_group(2);
     cluster.lose_primary(G0);
     assert_all_are_spent(&mut cluster, 1);
@@ -358,7 +359,8 @@ fn nor_does_it_leave_a_collection() {
     let mut cluster = Cluster::new(3);
     statement(&mut cluster, 0, id(1), true).unwrap();
     assert_eq!(failure(cluster.write_in(1, id(1), vec![insert(rawdoc! {})])), NEVER);
-    let renamed = cluster.run(2, async |it| it.begin().await?.rename_collection(STOCK, "freight.other", false).await);
+    let renamed =
+        cluster.run(2, async |it| it.begin().await?.ddl().rename_collection(STOCK, "freight.other", false).await);
     assert_eq!(failure(renamed).0, Code::NamespaceNotFound);
 }
 

@@ -60,13 +60,13 @@ impl Cluster {
         let mut cluster = self;
         cluster.run(0, async |client| {
             let mut operation = client.begin().await.unwrap();
-            operation.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
+            operation.ddl().shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
             for site in [1, 2] {
-                operation.split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
+                operation.ddl().split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
             }
             for site in 0..3 {
                 let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-                operation.move_range(STOCK, range, &format!("g{site}")).await.unwrap();
+                operation.ddl().move_range(STOCK, range, &format!("g{site}")).await.unwrap();
             }
         });
         cluster

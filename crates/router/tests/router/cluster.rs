@@ -155,7 +155,8 @@ impl Cluster {
     pub(crate) fn add_group(&mut self, group: u32) {
         self.start_group(GroupId(group));
         let name = format!("g{group}");
-        self.run(0, async move |client| client.begin().await?.add_group(&name, vec![name.clone()]).await).unwrap();
+        self.run(0, async move |client| client.begin().await?.ddl().add_group(&name, vec![name.clone()]).await)
+            .unwrap();
     }
 
     /// Its nodes are wiped and started as a new group, at the same addresses.

@@ -14,7 +14,7 @@ use crate::losses::{accept_loss_of, begin_since_loss, status_or_code};
 use crate::precommitted::{hold_up, put_in_format_29};
 
 fn start_accepting_loss_of_g2(cluster: &mut Cluster) -> Pending<waybill_router::Result<()>> {
-    cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await)
+    cluster.start(1, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await)
 }
 
 /// Only G0 has pre-committed it when G2 is lost. Router 2 learns that, and G0 is lost before G1 has been told.
@@ -158,7 +158,7 @@ fn two_losses_leave_one_fate_wherever_they_fall() {
 fn a_read_between_a_true_commit_time_and_a_guessed_one_fails() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
-    let before = cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap();
+    let before = cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap();
     cluster.set_clock_ahead(G2, Duration::from_millis(300));
     hold_up(
         &mut cluster,
@@ -232,7 +232,7 @@ fn a_group_that_is_added_during_an_acceptance_joins_its_epoch() {
     hold_up(&mut cluster, |_, it| matches!(it, Request::Cluster(ClusterRequest::ChooseEpoch(_))));
     let accepting = start_accepting_loss_of_g2(&mut cluster);
     cluster.pass(100);
-    let adding = cluster.start(0, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    let adding = cluster.start(0, async |it| it.begin().await?.ddl().add_group("g3", vec!["g3".into()]).await);
     cluster.pass(100);
     cluster.heal();
     cluster.finish(accepting).unwrap();
@@ -249,7 +249,7 @@ fn the_leap_of_an_epoch_ends_no_cursor_or_receipt_and_expires_no_document() {
     let mut cluster = Cluster::with_stock();
     let dated = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$currentDate": { "at": true } }, false, false);
     let expiry = bytes(rawdoc! { "key": { "at": 1 }, "name": "expiry", "expireAfterSeconds": 600 });
-    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![expiry]).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![expiry]).await).unwrap();
     let filler = (10..400).map(|id| insert(rawdoc! { "_id": id, "site": -1, "count": 0 })).collect();
     cluster.run(0, async |it| it.write_all(filler, true).await).unwrap();
     let first_date = dated.clone();
@@ -357,7 +357,7 @@ fn an_epoch_that_a_vouched_catalog_has_forgotten_is_beneath_the_next() {
 fn a_commit_outlives_a_loss_while_another_of_its_groups_drains() {
     for wait_ms in (0..2500).step_by(100) {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1))).split_by_site();
-        cluster.run(0, async |it| it.begin().await?.remove_group("g1").await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.balancer().remove_group("g1").await).unwrap();
         cluster.pass(wait_ms);
         hold_up(&mut cluster, |_, it| matches!(it, Request::Commit(CommitRequest::Decide(_))));
         let inserts = (0..3).map(|site| insert(rawdoc! { "_id": site, "site": site, "count": 1 })).collect();
@@ -531,7 +531,8 @@ fn a_late_report_outlasts_an_acceptance_that_is_abandoned() {
         let mut cluster = with_write_that_is_reported_late();
         assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
         let bring_back = cluster.form_again_by_mistake(G1);
-        let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
+        let accepting =
+            cluster.start(1, async |it| it.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await);
         cluster.pass(steps);
         if !accepting.is_done() {
             cluster.restart_router(1);

@@ -24,7 +24,7 @@ fn count(cluster: &mut Cluster, namespace: &'static str) -> u64 {
 }
 
 async fn move_first_site(operation: &mut Operation) -> Result<()> {
-    operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), "g1").await
+    operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), "g1").await
 }
 
 fn add_everywhere(cluster: &mut Cluster) {
@@ -39,7 +39,7 @@ fn add_everywhere(cluster: &mut Cluster) {
 fn a_stale_route_is_replaced_without_the_catalog_even_by_a_groups_next_primary() {
     let mut cluster = Cluster::with_stock();
     let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-    change(&mut cluster, async |it| it.create_indexes(STOCK, vec![index]).await);
+    change(&mut cluster, async |it| it.ddl().create_indexes(STOCK, vec![index]).await);
     change(&mut cluster, move_first_site);
     cluster.pass(5);
     cluster.lose_primary(GroupId::CATALOG);
@@ -178,7 +178,7 @@ fn a_stale_route_does_not_wait_for_the_group_that_a_range_has_left() {
 #[test]
 fn nor_does_a_read_wait_for_the_groups_of_a_collection_that_is_gone() {
     let mut cluster = Cluster::with_stock();
-    change(&mut cluster, async |it| it.drop_collection(STOCK).await);
+    change(&mut cluster, async |it| it.ddl().drop_collection(STOCK).await);
     cluster.lose_primary(G0);
     assert_eq!(count(&mut cluster, STOCK), 0);
 }
@@ -221,7 +221,7 @@ fn a_name_leads_to_its_latest_collection_without_the_catalog() {
     cluster.lose_primary(GroupId::CATALOG);
     assert_eq!(count(&mut cluster, ARCHIVE), 1);
     cluster.elect(GroupId::CATALOG);
-    change(&mut cluster, async |it| it.rename_collection(STOCK, ARCHIVE, true).await);
+    change(&mut cluster, async |it| it.ddl().rename_collection(STOCK, ARCHIVE, true).await);
     cluster.pass(5);
     cluster.lose_primary(GroupId::CATALOG);
     assert_eq!(count(&mut cluster, ARCHIVE), 3);
@@ -241,13 +241,13 @@ fn a_route_to_a_removed_group_is_replaced_without_the_catalog() {
     assert_eq!(count(&mut cluster, ARCHIVE), 1);
     // So that it is not the balancer's, and does not hear of the move.
     cluster.paused = Some(2);
-    while cluster.run(0, async |it| it.begin().await?.remove_group("g0").await).unwrap().state
+    while cluster.run(0, async |it| it.begin().await?.balancer().remove_group("g0").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(100);
     }
     cluster.paused = None;
-    cluster.run(2, async |it| it.begin().await?.list_groups().await).unwrap();
+    cluster.run(2, async |it| it.begin().await?.ddl().list_groups().await).unwrap();
     cluster.lose_primary(GroupId::CATALOG);
     assert_eq!(count(&mut cluster, ARCHIVE), 1);
 }
@@ -255,7 +255,7 @@ fn a_route_to_a_removed_group_is_replaced_without_the_catalog() {
 #[test]
 fn a_collection_that_has_only_been_created_is_used_without_the_catalog() {
     let mut cluster = Cluster::with_stock();
-    change(&mut cluster, async |it| it.create_collection(ARCHIVE).await);
+    change(&mut cluster, async |it| it.ddl().create_collection(ARCHIVE).await);
     cluster.lose_primary(GroupId::CATALOG);
     cluster.run(1, async |it| it.begin().await?.write(ARCHIVE, vec![insert(rawdoc! {})], true).await).unwrap();
     assert_eq!(count(&mut cluster, ARCHIVE), 1);
@@ -268,7 +268,7 @@ const OUTER: &str = "freight.outer";
 
 async fn define(operation: &mut Operation, name: &str, source: &str, sites: i32, change: ViewChange) -> Result<()> {
     let stages = vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })];
-    operation.define_view(name, View::new(source, stages), change).await
+    operation.ddl().define_view(name, View::new(source, stages), change).await
 }
 
 /// `OUTER` is a view of `NEAR`, which shows two sites. The last router has read both.
@@ -284,8 +284,8 @@ fn with_views() -> Cluster {
 fn a_view_is_read_without_the_catalog_in_any_kind_of_session() {
     let mut cluster = with_views();
     // Long enough for the groups to be told which of the older ids are still in use.
-    change(&mut cluster, async |it| it.create_collection(ARCHIVE).await);
-    change(&mut cluster, async |it| it.drop_collection(ARCHIVE).await);
+    change(&mut cluster, async |it| it.ddl().create_collection(ARCHIVE).await);
+    change(&mut cluster, async |it| it.ddl().drop_collection(ARCHIVE).await);
     cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
     assert_eq!(count(&mut cluster, OUTER), 2);
     cluster.lose_primary(GroupId::CATALOG);
@@ -486,7 +486,7 @@ fn a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later() {
 fn a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read() {
     let mut cluster = with_views();
     change(&mut cluster, async |it| it.write(ARCHIVE, vec![insert(rawdoc! { "site": 0 })], true).await);
-    change(&mut cluster, async |it| it.move_range(ARCHIVE, RangeChoice::Everything, "g0").await);
+    change(&mut cluster, async |it| it.ddl().move_range(ARCHIVE, RangeChoice::Everything, "g0").await);
     cluster.lose_primary(G1);
     cluster.lose_primary(G2);
     for (sites, how) in [(1, ViewChange::Create), (2, ViewChange::Replace), (3, ViewChange::Replace)] {
@@ -506,7 +506,7 @@ fn a_cached_view_is_never_older_than_one_that_has_been_seen() {
         for steps in 0.. {
             let mut cluster = with_views();
             let changing = cluster.start(0, async move |client| match drops {
-                true => client.begin().await?.drop_collection(NEAR).await.map(drop),
+                true => client.begin().await?.ddl().drop_collection(NEAR).await.map(drop),
                 false => define(&mut client.begin().await?, NEAR, "stock", 1, ViewChange::Replace).await,
             });
             cluster.pass(steps);
@@ -532,7 +532,7 @@ fn a_cached_route_does_not_hide_that_a_views_source_has_become_a_view() {
     change(&mut cluster, async |it| it.write(NEAR, vec![insert(rawdoc! { "site": 0 })], true).await);
     change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Create).await);
     assert_eq!(count(&mut cluster, OUTER), 1);
-    change(&mut cluster, async |it| it.drop_collection(NEAR).await);
+    change(&mut cluster, async |it| it.ddl().drop_collection(NEAR).await);
     change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Create).await);
     cluster.lose_primary(GroupId::CATALOG);
     let reading = cluster.start(2, async |it| it.begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await);
@@ -546,7 +546,7 @@ fn a_view_whose_change_was_cut_short_gets_another_view_holder() {
     let mut cluster = with_views();
     let drops_token =
         |(_, it): &(_, Request)| matches!(it, Request::Definition(DefinitionRequest::Probe(probe)) if probe.evicts);
-    cluster.start(0, async |client| client.begin().await?.drop_collection(NEAR).await);
+    cluster.start(0, async |client| client.begin().await?.ddl().drop_collection(NEAR).await);
     cluster.pass_until(|cluster| cluster.requests.iter().any(drops_token));
     cluster.kill_router(0);
     cluster.pass(2 * SESSION_TIMEOUT.as_millis() as u64);
@@ -593,7 +593,7 @@ fn a_router_learns_a_view_without_the_catalog_even_after_its_view_holder_has_lef
         assert_eq!(count(&mut cluster, OUTER), 0);
         change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Replace).await);
         while let Some(group) = leaving
-            && cluster.run(0, async move |it| it.begin().await?.remove_group(group).await).unwrap().state
+            && cluster.run(0, async move |it| it.begin().await?.balancer().remove_group(group).await).unwrap().state
                 != RemovalState::Completed
         {
             cluster.pass(500);

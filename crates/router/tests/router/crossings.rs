@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, Lose, Pending};
 
 fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+    cluster.start(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await)
 }
 
 fn park_move(cluster: &mut Cluster, point: HoldPoint, site: i32, to: &'static str) -> Pending<Result<()>> {
@@ -33,15 +33,20 @@ fn send_to_site(id: i32, from: i32, to: i32) -> WriteOp {
 #[test]
 fn a_document_written_over_an_orphan_is_in_an_index_that_skipped_the_orphan() {
     let mut cluster = Cluster::with_stock();
-    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    cluster
+        .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+        .unwrap();
     fill(&mut cluster, 3, 10..1000);
     // Beside live traffic, a build overtakes a sweep.
     cluster.start(1, async |client| while client.write(add(2, 0)).await.is_ok() {});
     let moving = start_move(&mut cluster, 3, "g0");
     cluster.finish(moving).unwrap();
     let found = cluster.run(0, async |client| {
-        client.begin().await?.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "count": 1 } })]).await?;
-        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        client.begin().await?.ddl().create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "count": 1 } })]).await?;
+        assert!(
+            client.begin().await?.balancer().shares().await?.iter().any(|share| !share.settled),
+            "the sweep is over"
+        );
         client.write(send_to_site(999, 3, 2)).await?;
         client.find(find(rawdoc! { "count": 999 })).await
     });
@@ -80,7 +85,7 @@ fn a_move_that_an_outage_cut_short_is_soon_resumed() {
         });
         cluster.pass_until(|_| has_lost.get());
     };
-    cluster.start(1, async |client| client.begin().await?.remove_group("g0").await);
+    cluster.start(1, async |client| client.begin().await?.balancer().remove_group("g0").await);
     // The donor goes on hearing from the router, whose patience runs out meanwhile.
     lose_exports(&mut cluster, || Lose::Reply);
     cluster.pass(31_000);
@@ -95,20 +100,20 @@ fn a_move_that_an_outage_cut_short_is_soon_resumed() {
 fn a_rename_over_a_collection_that_is_being_moved_leaves_nothing_to_keep_the_recipient_from_being_removed() {
     const OTHER: &str = "freight.other";
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
-    cluster.run(0, async |client| client.begin().await?.create_collection(OTHER).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_collection(OTHER).await).unwrap();
     fill(&mut cluster, 0, 0..10);
     cluster.add_group(1);
     cluster.worker(0).router().hold(HoldPoint::MoveHandedOver, None).unwrap();
-    let moving =
-        cluster.start(0, async |client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    let moving = cluster
+        .start(0, async |client| client.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|cluster| cluster.worker(0).router().parked(HoldPoint::MoveHandedOver) == 1);
-    cluster.run(1, async |client| client.begin().await?.rename_collection(OTHER, STOCK, true).await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().rename_collection(OTHER, STOCK, true).await).unwrap();
     cluster.worker(0).router().lift(HoldPoint::MoveHandedOver);
     cluster.finish(moving).ok();
     let mut state = RemovalState::Started;
     for _ in 0..30 {
         cluster.pass(1000);
-        state = cluster.run(1, async |client| client.begin().await?.remove_group("g1").await).unwrap().state;
+        state = cluster.run(1, async |client| client.begin().await?.balancer().remove_group("g1").await).unwrap().state;
     }
     assert_eq!(state, RemovalState::Completed);
 }
@@ -142,7 +147,9 @@ fn a_group_whose_disks_are_full_can_be_removed_unswept() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
     fill(&mut cluster, 0, 0..10);
     cluster.add_group(1);
-    let ask = |cluster: &mut Cluster| cluster.run(0, async |client| client.begin().await?.remove_group("g0").await);
+    let ask = |cluster: &mut Cluster| {
+        cluster.run(0, async |client| client.begin().await?.balancer().remove_group("g0").await)
+    };
     cluster.set_disk_full(G0, true);
     ask(&mut cluster).unwrap();
     cluster.pass(60_000);
@@ -154,7 +161,7 @@ fn the_clocks_of_groups_that_have_been_removed_date_nothing() {
     let mut cluster = Cluster::with_balancer(4, Some(Duration::from_secs(1)));
     for (group, name) in [(1, "g1"), (2, "g2"), (3, "g3")] {
         cluster.tell_date(GroupId(group), Duration::from_secs(3600));
-        let remove = async move |client: Client| client.begin().await?.remove_group(name).await;
+        let remove = async move |client: Client| client.begin().await?.balancer().remove_group(name).await;
         while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
             cluster.pass(1000);
         }
@@ -170,7 +177,7 @@ fn a_removal_that_is_stuck_says_why_on_any_router() {
     fill(&mut cluster, 0, 0..10);
     cluster.add_group(1);
     let ask = |cluster: &mut Cluster, router| {
-        cluster.run(router, async |client| client.begin().await?.remove_group("g0").await).unwrap()
+        cluster.run(router, async |client| client.begin().await?.balancer().remove_group("g0").await).unwrap()
     };
     cluster.set_disk_full(G1, true);
     ask(&mut cluster, 0);
@@ -367,7 +374,9 @@ fn an_insert_is_refused_for_a_twin_that_its_transaction_has_brought() {
 #[test]
 fn an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan() {
     let mut cluster = Cluster::with_stock();
-    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    cluster
+        .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+        .unwrap();
     fill(&mut cluster, 3, 10..5000);
     let tag =
         |site: i32| update(rawdoc! { "_id": 4999, "site": site }, rawdoc! { "$set": { "tag": [1] } }, true, false);
@@ -379,9 +388,12 @@ fn an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan(
     let found = cluster.run(0, async move |client| {
         client.write(WriteOp::Delete { query: query(rawdoc! { "_id": 4999 }), multi: false, image: false }).await?;
         let spec = bytes(rawdoc! { "key": { "tag": 1 }, "global": true });
-        client.begin().await?.create_indexes(STOCK, vec![spec]).await?;
+        client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await?;
         client.write(tag(2)).await?;
-        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        assert!(
+            client.begin().await?.balancer().shares().await?.iter().any(|share| !share.settled),
+            "the sweep is over"
+        );
         client.find(find(rawdoc! { "tag": 1 })).await
     });
     assert_eq!(numbers(&found.unwrap(), "site"), [2]);
@@ -390,7 +402,9 @@ fn an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan(
 #[test]
 fn a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows() {
     let mut cluster = Cluster::with_stock();
-    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    cluster
+        .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+        .unwrap();
     fill(&mut cluster, 3, 10..5000);
     fill(&mut cluster, 1, 4999..5000);
     // Beside live traffic, a sweep is slow.
@@ -403,7 +417,10 @@ fn a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows() {
     let found = cluster.run(0, async move |client| {
         let within = client.in_mode(id(1).session, Mode::Transaction { number: 1, start: false, at: None });
         let written = within.write(send_to_site(4999, 1, 2)).await;
-        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        assert!(
+            client.begin().await?.balancer().shares().await?.iter().any(|share| !share.settled),
+            "the sweep is over"
+        );
         written?;
         within.find(twins()).await
     });
@@ -419,7 +436,9 @@ fn a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows() {
 fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another_range() {
     for (writes_there, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = Cluster::with_stock();
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster
+            .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+            .unwrap();
         let sought = find(rawdoc! { "_id": 2, "site": 3 });
         assert!(cluster.run(0, async |client| client.in_transaction(id(1)).find(sought).await).unwrap().is_empty());
         cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap();
@@ -440,7 +459,12 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
             cluster.elect(G2);
         }
         let rival = cluster.start(1, async |client| {
-            client.begin().await?.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 3 })), "g1").await?;
+            client
+                .begin()
+                .await?
+                .ddl()
+                .move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 3 })), "g1")
+                .await?;
             client.write(insert(rawdoc! { "_id": 2, "site": 3, "count": 0 })).await?;
             client.write(add(0, 1)).await
         });
@@ -457,7 +481,9 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
 fn move_beside_a_prepared_pin(fails_over: bool) {
     for (sought, moved, may_move) in [(2, 3, true), (7, 3, true), (2, 2, false), (7, 2, false)] {
         let mut cluster = Cluster::with_stock();
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster
+            .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+            .unwrap();
         let read = find(rawdoc! { "_id": sought, "site": 2 });
         cluster.run(0, async |client| client.in_transaction(id(1)).find(read).await).unwrap();
         cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap();
@@ -499,7 +525,9 @@ fn so_does_one_that_a_new_primary_has_inherited() {
 fn a_range_does_not_leave_a_prepared_transaction_that_has_passed_a_document_through_it() {
     for fails_over in [false, true] {
         let mut cluster = Cluster::with_stock();
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster
+            .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await)
+            .unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 2, 3), send_to_site(2, 3, 2)]).unwrap();
         cluster.lose(|group, it| match it {
             Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if group == G0 => {

@@ -17,7 +17,9 @@ fn costly_collections_expire_one_at_a_time() {
     let spec = rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1, "partialFilterExpression": { "kind": { "$in": kinds } } };
     for name in names() {
         let spec = bytes(spec.clone());
-        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+        cluster
+            .run(0, async move |client| client.begin().await?.ddl().create_indexes(&name, vec![spec]).await)
+            .unwrap();
     }
     let mut passes = 0;
     for _ in 0..6000 {
@@ -37,20 +39,22 @@ fn large_definitions_are_abridged_in_lists_and_few_are_cached_and_none_is_lost()
     let names = || (0..10).map(|number| format!("freight.c{number}"));
     for name in names() {
         let options = options.clone();
-        cluster.run(0, async move |client| client.begin().await?.create_with_options(&name, options).await).unwrap();
+        cluster
+            .run(0, async move |client| client.begin().await?.ddl().create_with_options(&name, options).await)
+            .unwrap();
     }
     assert!(cluster.worker(0).router().stats().cached_routes <= 8);
     let list =
-        |cluster: &mut Cluster| cluster.run(1, async |client| client.begin().await?.list_collections(None).await);
+        |cluster: &mut Cluster| cluster.run(1, async |client| client.begin().await?.ddl().list_collections(None).await);
     assert!(list(&mut cluster).unwrap().iter().all(|listed| listed.options.len() < 1000));
 
-    cluster.run(1, async |client| client.begin().await?.fence_changes("freight").await).unwrap();
-    cluster.run(1, async |client| client.begin().await?.move_unsharded("freight", "g1").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().fence_changes("freight").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().move_unsharded("freight", "g1").await).unwrap();
     for name in names() {
-        let found = cluster.run(2, async move |client| client.begin().await?.describe_collection(&name).await);
+        let found = cluster.run(2, async move |client| client.begin().await?.ddl().describe_collection(&name).await);
         assert!(found.unwrap().unwrap().options == options);
     }
-    cluster.run(1, async |client| client.begin().await?.drop_database("freight").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().drop_database("freight").await).unwrap();
     assert!(list(&mut cluster).unwrap().is_empty());
 }
 
@@ -60,7 +64,9 @@ fn a_group_tells_of_many_collections_a_page_at_a_time() {
     let mut cluster = Cluster::new(1);
     for number in 0..COLLECTIONS {
         cluster
-            .run(0, async move |client| client.begin().await?.create_collection(&format!("freight.c{number}")).await)
+            .run(0, async move |client| {
+                client.begin().await?.ddl().create_collection(&format!("freight.c{number}")).await
+            })
             .unwrap();
         cluster
             .run(0, async move |client| {
@@ -69,7 +75,7 @@ fn a_group_tells_of_many_collections_a_page_at_a_time() {
             .unwrap();
     }
     cluster.requests.clear();
-    let shares = cluster.run(1, async |client| client.begin().await?.shares().await).unwrap();
+    let shares = cluster.run(1, async |client| client.begin().await?.balancer().shares().await).unwrap();
     assert_eq!(shares.iter().filter(|share| share.documents == 1).count(), COLLECTIONS);
     let is_page =
         |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::ListUsage(_)));
@@ -90,7 +96,7 @@ fn one_users_changes_take_turns_with_other_users() {
         let spec = bytes(spec.clone());
         cluster.start(0, async move |client| {
             client.worker.work_for(std::net::IpAddr::from([10, 0, 0, 1]).into(), None);
-            client.begin().await?.create_indexes(&format!("freight.c{number}"), vec![spec]).await
+            client.begin().await?.ddl().create_indexes(&format!("freight.c{number}"), vec![spec]).await
         })
     });
     changes.into_iter().for_each(|change| _ = cluster.finish(change).unwrap());
@@ -102,7 +108,9 @@ fn a_database_has_only_so_many_passes_at_once_and_none_is_left_out() {
     let (mut cluster, spec) = (Cluster::new(1), bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1 }));
     for number in 0..100 {
         let (name, spec) = (format!("freight.c{number}"), spec.clone());
-        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+        cluster
+            .run(0, async move |client| client.begin().await?.ddl().create_indexes(&name, vec![spec]).await)
+            .unwrap();
     }
     (cluster.awake, cluster.requests) = (Some(0), Vec::new());
     let mut passed = std::collections::BTreeSet::new();
@@ -122,7 +130,9 @@ fn each_of_a_databases_many_collections_gets_a_pass_of_its_own_in_turn() {
     let (mut cluster, spec) = (Cluster::new(1), bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1 }));
     for number in 0..100 {
         let (name, spec) = (format!("freight.c{number}"), spec.clone());
-        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+        cluster
+            .run(0, async move |client| client.begin().await?.ddl().create_indexes(&name, vec![spec]).await)
+            .unwrap();
     }
     (cluster.awake, cluster.requests) = (Some(0), Vec::new());
     let mut passed_together = std::collections::BTreeSet::new();

@@ -26,7 +26,8 @@ fn with_stock_in_g1(documents: i32) -> Cluster {
 }
 
 fn start_move(cluster: &mut Cluster, to: &'static str) -> crate::cluster::Pending<Result<()>> {
-    cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+    cluster
+        .start(0, async move |client| client.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await)
 }
 
 fn count_up(cluster: &mut Cluster, session: u32) {
@@ -37,7 +38,7 @@ fn count_up(cluster: &mut Cluster, session: u32) {
 /// Calls `trouble` after each `period` milliseconds.
 fn remove_g1(cluster: &mut Cluster, period: u64, mut trouble: impl FnMut(&mut Cluster)) {
     for _ in 0..100 {
-        let removal = cluster.run(1, async |client| client.begin().await?.remove_group("g1").await).unwrap();
+        let removal = cluster.run(1, async |client| client.begin().await?.balancer().remove_group("g1").await).unwrap();
         if removal.state == RemovalState::Completed {
             return;
         }
@@ -54,7 +55,7 @@ fn count_by(cluster: &mut Cluster, filter: RawDocumentBuf, index: &'static str) 
 }
 
 async fn create_index(client: &Client, spec: RawDocumentBuf) -> Result<IndexesCreated> {
-    client.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await
+    client.begin().await?.ddl().create_indexes(STOCK, vec![bytes(spec)]).await
 }
 
 /// Each copy of the sessions takes longer than the time between faults: the move's, the claim replicas' and the ledger's.
@@ -90,11 +91,11 @@ fn a_group_joins_beside_many_sessions_though_its_routers_keep_dying() {
     (0..8000).for_each(|session| count_up(&mut cluster, session));
     cluster.start_group(G2);
     cluster.lags.insert(G0, Duration::from_millis(100));
-    cluster.start(0, async |client| client.begin().await?.add_group("g2", vec!["g2".into()]).await);
+    cluster.start(0, async |client| client.begin().await?.ddl().add_group("g2", vec!["g2".into()]).await);
     let has_joined = |_: &_| {
         cluster.pass(2500);
         (0..3).for_each(|router| cluster.restart_router(router));
-        let groups = cluster.run(1, async |client| client.begin().await?.list_groups().await).unwrap();
+        let groups = cluster.run(1, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
         groups.iter().any(|group| group.id == G2 && !group.joining)
     };
     assert!((0..100).find(has_joined).is_some());
@@ -180,7 +181,7 @@ fn a_drain_ends_beside_index_builds_that_never_pause() {
         create_index(client, rawdoc! { "key": { "site": 1, "count": number as i32 * 2 - 3 }, "name": name.as_str() })
             .await
             .unwrap();
-        client.begin().await.unwrap().drop_indexes(STOCK, IndexChoice::Names(vec![name])).await.unwrap();
+        client.begin().await.unwrap().ddl().drop_indexes(STOCK, IndexChoice::Names(vec![name])).await.unwrap();
     });
 }
 
@@ -200,7 +201,14 @@ fn a_drain_ends_beside_changes_of_validator_that_never_pause() {
             return drop(client.write(write).await.unwrap());
         }
         let options = bytes(rawdoc! { "validator": { "count": { "$lt": number as i32 } } });
-        client.begin().await.unwrap().modify_collection(STOCK, Modification { options, index: None }).await.unwrap();
+        client
+            .begin()
+            .await
+            .unwrap()
+            .ddl()
+            .modify_collection(STOCK, Modification { options, index: None })
+            .await
+            .unwrap();
     });
 }
 

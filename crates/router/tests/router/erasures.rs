@@ -22,12 +22,12 @@ fn restore(cluster: &mut Cluster, name: &'static str, outcomes: &[Document]) {
     let restore = async move |client: Client| {
         let document = insert(rawdoc! { "site": 1, "_id": 1, "count": 0 });
         client.begin().await?.write("staging.part", vec![document], true).await?;
-        client.begin().await?.restore_outcomes(outcomes).await?;
+        client.begin().await?.admin().restore_outcomes(outcomes).await?;
         let mut next = Some(None);
         while let Some(resume) = next {
-            next = client.begin().await?.mark_erased_outcomes(name, Erasure::All, resume).await?.map(Some);
+            next = client.begin().await?.admin().mark_erased_outcomes(name, Erasure::All, resume).await?.map(Some);
         }
-        client.begin().await?.rename_collection("staging.part", STOCK, true).await
+        client.begin().await?.ddl().rename_collection("staging.part", STOCK, true).await
     };
     cluster.run(1, restore).unwrap();
 }
@@ -64,7 +64,7 @@ fn nor_does_a_group_that_was_removed_before_the_restore() {
     assert_eq!(confirm(&mut cluster, 2, id(1)), Ok(Status::Committed));
     let others = [GroupId::CATALOG, G0, G1];
     others.into_iter().for_each(|group| cluster.drop_link(2, group));
-    let remove = async |client: Client| client.begin().await?.remove_group("g2").await;
+    let remove = async |client: Client| client.begin().await?.balancer().remove_group("g2").await;
     while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
         cluster.pass(200);
     }
@@ -86,7 +86,7 @@ fn the_retry_of_an_erased_write_is_not_answered_from_its_receipt() {
         cluster.paused = Some(0);
         restore(&mut cluster, "monday", &outcomes);
         if is_dropped {
-            cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+            cluster.run(1, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
         }
         cluster.paused = None;
         let cause = cluster.run(0, send(write.clone())).expect_err(&format!("{write:?}, {is_dropped}")).cause;
@@ -130,11 +130,11 @@ fn a_repair_marks_the_restored_commits_that_it_does_not_put_back() {
         cluster.pass(5000);
         let repair = async move |it: Client| {
             let held = outcomes.into_iter().filter(|it| backup == "monday" && trusted(it).get_array("blocks").is_ok());
-            it.begin().await?.restore_lost_outcomes(held.collect()).await?;
+            it.begin().await?.admin().restore_lost_outcomes(held.collect()).await?;
             let (time, mut next) = (it.worker.cluster_time(), Some(None));
             let erasure = if is_in_part { Erasure::AllBeforeLoss(time) } else { Erasure::BeforeLoss(time) };
             while let Some(resume) = next {
-                next = it.begin().await?.mark_erased_outcomes(backup, erasure, resume).await?.map(Some);
+                next = it.begin().await?.admin().mark_erased_outcomes(backup, erasure, resume).await?.map(Some);
             }
             waybill_router::Result::<()>::Ok(())
         };
@@ -149,13 +149,13 @@ fn a_backup_inherits_nothing_from_a_restore_after_its_time() {
     let mut cluster = Cluster::with_stock();
     commit(&mut cluster, id(1));
     let outcomes = outcomes_of(&mut cluster);
-    let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+    let at = Some(cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
     restore(&mut cluster, "monday", &outcomes);
     let inherits = async move |client: Client| {
         let (client, mut next, mut listed) =
             (client.in_mode(id(9).session, Mode::Snapshot { at }), Some(None), Vec::new());
         while let Some(resume) = next {
-            let page = client.begin().await.unwrap().list_outcomes(resume).await.unwrap();
+            let page = client.begin().await.unwrap().admin().list_outcomes(resume).await.unwrap();
             listed.extend(page.documents);
             next = page.resume.map(Some);
         }

@@ -79,9 +79,9 @@ fn an_outcome_that_was_called_unknown_stays_so_though_its_id_is_used_again() {
 fn a_write_that_was_applied_is_not_told_that_it_missed() {
     let mut cluster = Cluster::new(3);
     cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 1, "site": 1, "count": 0 })).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
     assert_eq!(send(&mut cluster, 0, id(1), 1).unwrap().matched, 1);
-    cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
     assert_eq!(send(&mut cluster, 0, id(1), 1).unwrap().matched, 1);
     cluster.lose(|to, request| match request {
         Request::Write(write) if to != G0 && matches!(write.statements[0].change, Change::MissTentatively) => {

@@ -17,7 +17,7 @@ fn start_figures(
 ) -> Pending<(usize, u64)> {
     cluster.lose(move |group, request| if group == G1 && is_held(request) { Lose::Request } else { Lose::Nothing });
     let figures = cluster.start(0, async move |client| {
-        let measured = client.begin().await.unwrap().figures(extent).await.unwrap();
+        let measured = client.begin().await.unwrap().admin().figures(extent).await.unwrap();
         let sizes = measured.collections.iter().flat_map(|(_, sizes)| sizes);
         (measured.collections.len(), sizes.map(|size| size.tally.documents).sum())
     });
@@ -55,7 +55,7 @@ fn a_collections_figures_count_a_document_once_while_it_changes_groups() {
 fn a_databases_figures_count_all_of_a_transaction_or_none() {
     for is_held in ROUNDS {
         let mut cluster = Cluster::with_stock();
-        cluster.run(1, async |client| client.begin().await?.create_collection(SHIPPED).await).unwrap();
+        cluster.run(1, async |client| client.begin().await?.ddl().create_collection(SHIPPED).await).unwrap();
         let figures = start_figures(&mut cluster, Extent::Database("freight"), is_held);
         let token = cluster.run(1, async |client| {
             let mut operation = client.in_transaction(id(1)).begin().await.unwrap();
@@ -78,8 +78,10 @@ fn a_databases_figures_count_a_collection_that_is_renamed_or_moved_meanwhile() {
         let changed = cluster.run(1, async move |client| {
             let mut operation = client.begin().await?;
             match is_moved {
-                true => operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 1 })), "g0").await,
-                false => operation.rename_collection(STOCK, SHIPPED, false).await,
+                true => {
+                    operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 1 })), "g0").await
+                }
+                false => operation.ddl().rename_collection(STOCK, SHIPPED, false).await,
             }
         });
         changed.unwrap();

@@ -32,7 +32,7 @@ fn with_precommitted(write: WriteOp) -> (Cluster, ResumeToken) {
     let mut cluster = Cluster::with_stock();
     let options = bytes(rawdoc! { "changeStreamPreAndPostImages": { "enabled": true } });
     let images = Modification { options, index: None };
-    cluster.run(0, async |it| it.begin().await?.modify_collection(STOCK, images).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().modify_collection(STOCK, images).await).unwrap();
     let opening = token(&cluster.run(0, watch(StreamStart::Now)).unwrap().resume_token.unwrap());
     let bulk = (0..BULK).map(|nth| insert(rawdoc! { "_id": 10 + nth, "site": 0, "count": 0 }));
     cluster.write_in(0, id(1), [write, add(2, 1)].into_iter().chain(bulk).collect()).unwrap();
@@ -115,7 +115,7 @@ fn an_index_of_the_counter_that_is_begun_meanwhile_has_its_last_value() {
     for delay_ms in 0..6 {
         let (mut cluster, _) = with_followers(0);
         let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count_1" });
-        let build = cluster.start(2, async |it| it.begin().await?.create_indexes(STOCK, vec![spec]).await);
+        let build = cluster.start(2, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await);
         finish_across_elections(&mut cluster, build, delay_ms).unwrap();
         let found = cluster.run(2, async |it| it.find(find(rawdoc! { "count": 111 })).await);
         assert_eq!(numbers(&found.unwrap(), "_id"), [0]);
@@ -128,8 +128,8 @@ fn a_range_that_moves_meanwhile_takes_the_followers_along() {
         let (mut cluster, _) = with_followers(site);
         let moving = cluster.start(2, async move |it| {
             let mut operation = it.begin().await?;
-            operation.split(STOCK, bytes(rawdoc! { "site": 0 })).await?;
-            operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), "g1").await
+            operation.ddl().split(STOCK, bytes(rawdoc! { "site": 0 })).await?;
+            operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), "g1").await
         });
         finish_across_elections(&mut cluster, moving, delay_ms).unwrap();
         assert_eq!(cluster.counts()[..3], [111, 1, 1]);
@@ -141,8 +141,8 @@ fn a_drop_or_a_rename_comes_after_the_followers() {
     for is_drop in [false, true] {
         let (mut cluster, opening) = with_followers(0);
         let change = cluster.start(2, async move |it| match is_drop {
-            true => it.begin().await?.drop_collection(STOCK).await.map(drop),
-            false => it.begin().await?.rename_collection(STOCK, "freight.goods", false).await,
+            true => it.begin().await?.ddl().drop_collection(STOCK).await.map(drop),
+            false => it.begin().await?.ddl().rename_collection(STOCK, "freight.goods", false).await,
         });
         finish_across_elections(&mut cluster, change, 0).unwrap();
         cluster.pass_until(Cluster::is_quiet);

@@ -154,13 +154,13 @@ fn a_collection_that_was_replaced_above_the_snapshot_is_not_read() {
     for name in ["freight.old", "freight.new"] {
         cluster.run(0, async move |it| it.begin().await?.write(name, vec![parcel(1)], true).await).unwrap();
         cluster
-            .run(0, async move |it| it.begin().await?.move_range(name, RangeChoice::Everything, "g0").await)
+            .run(0, async move |it| it.begin().await?.ddl().move_range(name, RangeChoice::Everything, "g0").await)
             .unwrap();
     }
     begin_beneath(&mut cluster, LEADS[1], |cluster| {
         write_elsewhere(cluster, vec![add(0, 1)]);
         cluster
-            .run(1, async |it| it.begin().await?.rename_collection("freight.new", "freight.old", true).await)
+            .run(1, async |it| it.begin().await?.ddl().rename_collection("freight.new", "freight.old", true).await)
             .unwrap();
     });
     let found = cluster.run(0, async |it| {
@@ -234,8 +234,8 @@ fn a_slow_reader_finishes_though_every_group_is_busy() {
     for site in 3..GROUPS as i32 {
         cluster.run(1, async move |it| {
             let (mut operation, key) = (it.begin().await.unwrap(), bytes(rawdoc! { "site": site }));
-            operation.split(STOCK, key.clone()).await.unwrap();
-            operation.move_range(STOCK, RangeChoice::Holding(key), &format!("g{site}")).await.unwrap();
+            operation.ddl().split(STOCK, key.clone()).await.unwrap();
+            operation.ddl().move_range(STOCK, RangeChoice::Holding(key), &format!("g{site}")).await.unwrap();
         });
         write_elsewhere(&mut cluster, vec![insert(rawdoc! { "_id": site, "site": site, "count": 0 })]);
     }

@@ -27,7 +27,7 @@ fn fill_at_every_step<T: 'static>(
         }
         cluster.kill_router(0);
         check(&mut cluster);
-        let created = cluster.run(1, async |client| client.begin().await?.create_collection("freight.new").await);
+        let created = cluster.run(1, async |client| client.begin().await?.ddl().create_collection("freight.new").await);
         assert_eq!(created.unwrap_err().cause.code, Code::OutOfDiskSpace);
         if pending.is_done() {
             return;
@@ -40,12 +40,12 @@ fn count(cluster: &mut Cluster, namespace: &'static str) -> u64 {
 }
 
 fn can_be_backed_up(cluster: &mut Cluster) -> bool {
-    cluster.run(1, async |client| client.begin().await?.hold_snapshot().await).is_ok()
+    cluster.run(1, async |client| client.begin().await?.admin().hold_snapshot().await).is_ok()
 }
 
 #[test]
 fn a_collection_that_is_being_renamed_is_read_under_one_name() {
-    let rename = async |it: &mut Operation| it.rename_collection(STOCK, OTHER, false).await;
+    let rename = async |it: &mut Operation| it.ddl().rename_collection(STOCK, OTHER, false).await;
     fill_at_every_step(true, rename, |cluster| {
         assert!(matches!([STOCK, OTHER].map(|name| count(cluster, name)), [3, 0] | [0, 3]));
         assert!(can_be_backed_up(cluster));
@@ -56,7 +56,7 @@ fn a_collection_that_is_being_renamed_is_read_under_one_name() {
 #[test]
 #[should_panic(expected = "Code(14031)")]
 fn so_it_is_when_the_catalog_has_no_room_at_all() {
-    let rename = async |it: &mut Operation| it.rename_collection(STOCK, OTHER, false).await;
+    let rename = async |it: &mut Operation| it.ddl().rename_collection(STOCK, OTHER, false).await;
     fill_at_every_step(false, rename, |cluster| {
         assert!(matches!([STOCK, OTHER].map(|name| count(cluster, name)), [3, 0] | [0, 3]));
     });
@@ -65,7 +65,7 @@ fn so_it_is_when_the_catalog_has_no_room_at_all() {
 #[test]
 fn a_collection_whose_range_is_being_handed_over_is_read_and_written() {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-    let move_range = async |it: &mut Operation| it.move_range(STOCK, range, "g1").await;
+    let move_range = async |it: &mut Operation| it.ddl().move_range(STOCK, range, "g1").await;
     for has_reserve in [true, false] {
         fill_at_every_step(has_reserve, move_range.clone(), |cluster| {
             assert!(!has_reserve || can_be_backed_up(cluster));
@@ -77,7 +77,7 @@ fn a_collection_whose_range_is_being_handed_over_is_read_and_written() {
 
 #[test]
 fn a_collection_that_is_being_dropped_is_read_as_whole_or_as_missing() {
-    let drop = async |it: &mut Operation| it.drop_collection(STOCK).await;
+    let drop = async |it: &mut Operation| it.ddl().drop_collection(STOCK).await;
     for has_reserve in [true, false] {
         fill_at_every_step(has_reserve, drop, |cluster| assert!(matches!(count(cluster, STOCK), 3 | 0)));
     }

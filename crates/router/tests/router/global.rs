@@ -20,7 +20,7 @@ fn with_orders() -> Cluster {
 
 fn create_index(cluster: &mut Cluster, key: RawDocumentBuf) {
     let spec = bytes(rawdoc! { "key": key, "name": "by_customer", "global": true });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
     cluster.pass(200);
 }
 
@@ -41,7 +41,7 @@ fn a_page_is_not_cut_off_in_another_index_that_has_taken_the_name() {
     cluster.pass(20);
     assert!(!page.is_done());
     let by_name = IndexChoice::Names(vec!["by_customer".into()]);
-    cluster.run(0, async |client| client.begin().await?.drop_indexes(STOCK, by_name).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().drop_indexes(STOCK, by_name).await).unwrap();
     create_index(&mut cluster, rawdoc! { "customer": 1, "weight": 1 });
     cluster.heal();
     assert_eq!(numbers(&cluster.finish(page).unwrap(), "_id"), [0, 1]);
@@ -95,14 +95,14 @@ fn removing_an_index_shard_copies_only_its_entries_and_reads_no_document() {
     const ORDERS: i32 = 5000;
     let mut cluster = Cluster::with_balancer(6, Some(std::time::Duration::from_millis(200)));
     let key = bytes(rawdoc! { "_id": "hashed" });
-    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
     // One key has more entries than a page of them.
     let order = |id: i32| insert(rawdoc! { "_id": id, "customer": (id - 1500).max(0) / 50, "day": (id - 1500).max(0) });
     cluster.run(0, async move |client| client.write_all((0..ORDERS).map(order).collect(), false).await).unwrap();
 
     cluster.requests.clear();
-    while cluster.run(0, async |client| client.begin().await?.remove_group("g3").await).unwrap().state
+    while cluster.run(0, async |client| client.begin().await?.balancer().remove_group("g3").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(200);
@@ -131,7 +131,7 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
     for groups in [60, 300] {
         let mut cluster = Cluster::new(groups);
         let key = bytes(rawdoc! { "_id": "hashed" });
-        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
         create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
         let order = |id: i32| insert(rawdoc! { "_id": id, "customer": i32::from(id >= 3), "day": id });
         cluster.run(0, async move |client| client.write_all((0..2000).map(order).collect(), false).await).unwrap();
@@ -158,7 +158,7 @@ fn a_page_that_merges_several_values_asks_only_the_groups_of_their_first_entries
     for first_field in [1, -1] {
         let mut cluster = Cluster::new(60);
         let key = bytes(rawdoc! { "_id": "hashed" });
-        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
         create_index(&mut cluster, rawdoc! { "customer": first_field, "day": 1 });
         // Customer 3 has all the earliest orders, and each day has two.
         let customer = |id: i32| if id < 200 { 3 } else { id * id % 7 };
@@ -194,7 +194,7 @@ fn create_costly_index(cluster: &mut Cluster) {
     let conditions = (0..300).map(|n| rawdoc! { "tags": { "$lt": -n } }).chain([rawdoc! { "paid": true }]);
     let rule = rawdoc! { "$or": conditions.collect::<RawArrayBuf>() };
     let spec = rawdoc! { "key": { "customer": 1 }, "name": "costly", "global": true, "partialFilterExpression": rule };
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![bytes(spec)]).await).unwrap();
     cluster.pass(200);
 }
 
@@ -228,7 +228,7 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
     const ORDERS: usize = 1000;
     let mut cluster = Cluster::with_balancer(4, Some(std::time::Duration::from_millis(200)));
     let key = bytes(rawdoc! { "_id": "hashed" });
-    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     // The fill stops among the numbers, and must go on to the strings.
     let id = |n: i32| if n < 800 { bson::RawBson::from(n) } else { n.to_string().into() };
     let orders = (0..ORDERS as i32).map(|n| insert(rawdoc! { "_id": id(n), "customer": n })).collect();
@@ -242,7 +242,7 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
     };
 
     let spec = bytes(rawdoc! { "key": { "customer": 1 }, "name": "by_customer", "global": true });
-    cluster.start(1, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await);
+    cluster.start(1, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await);
     cluster.pass_until(|cluster| posted(cluster).len() >= 600);
     cluster.kill_router(1);
     cluster.pass(5000);
@@ -257,16 +257,18 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
 fn an_index_that_began_in_two_groups_gains_its_third_index_shard() {
     let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_millis(200)));
     let site = |site: i32| bytes(rawdoc! { "site": site });
-    cluster.run(0, async move |client| client.begin().await?.shard_collection(STOCK, site(1), false).await).unwrap();
+    cluster
+        .run(0, async move |client| client.begin().await?.ddl().shard_collection(STOCK, site(1), false).await)
+        .unwrap();
     for (at, to) in [(0, "g0"), (1, "g1"), (2, "g2")] {
         if at == 2 {
             create_index(&mut cluster, rawdoc! { "customer": 1 });
         }
         if at > 0 {
-            cluster.run(0, async move |client| client.begin().await?.split(STOCK, site(at)).await).unwrap();
+            cluster.run(0, async move |client| client.begin().await?.ddl().split(STOCK, site(at)).await).unwrap();
         }
         let range = RangeChoice::Holding(site(at));
-        cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+        cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
     }
     cluster.pass(5000);
     cluster.run(0, async |client| client.find(find(rawdoc! {})).await).unwrap();
@@ -298,7 +300,7 @@ fn an_index_shard_that_was_formed_again_hides_no_document_of_another_group() {
             .any(|(group, request)| *group == G1 && matches!(request, Request::Global(GlobalRequest::Lookup(_))))
     );
     cluster.form_again(G1);
-    cluster.run(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await).unwrap();
     find_each(&mut cluster);
 }
 
@@ -318,7 +320,8 @@ fn nor_does_one_that_is_still_joining() {
             is_told |= tells;
             if is_told && (marks_ticket(request) || tells && !is_decided) { Lose::Request } else { Lose::Nothing }
         });
-        let renaming = cluster.start(0, async |it| it.begin().await?.rename_collection(STOCK, ORDERS, false).await);
+        let renaming =
+            cluster.start(0, async |it| it.begin().await?.ddl().rename_collection(STOCK, ORDERS, false).await);
         cluster.pass(100);
         assert!(!renaming.is_done());
         cluster.kill_router(0);
@@ -326,7 +329,7 @@ fn nor_does_one_that_is_still_joining() {
         cluster.lose(|_, it| {
             if matches!(it, Request::Cluster(ClusterRequest::Enrol(_))) { Lose::Request } else { Lose::Nothing }
         });
-        cluster.start(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
+        cluster.start(1, async |client| client.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await);
         cluster.pass(3000);
         if !is_decided {
             // Only the old name shows the rename yet, and whoever uses that finishes it.

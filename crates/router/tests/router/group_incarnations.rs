@@ -30,7 +30,7 @@ fn a_stale_route_is_not_followed_to_a_removed_group_that_was_formed_again() {
     cluster.add_group(1);
     // Either could be the balancer's, and so hear of the move.
     assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [10; 2]);
-    while cluster.run(0, async |client| client.begin().await?.remove_group("g0").await).unwrap().state
+    while cluster.run(0, async |client| client.begin().await?.balancer().remove_group("g0").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(100);
@@ -47,11 +47,13 @@ fn a_listed_group_that_was_formed_again_serves_only_once_its_loss_is_accepted() 
     cluster.form_again(G0);
     let cause = found(&mut cluster, 1).unwrap_err().cause;
     assert!(cause.code == Code::HostUnreachable && cause.to_string().contains("formed again"), "{cause}");
-    let repeated = cluster.run(0, async |client| client.begin().await?.add_group("g0", vec!["g0".into()]).await);
+    let repeated = cluster.run(0, async |client| client.begin().await?.ddl().add_group("g0", vec!["g0".into()]).await);
     assert_eq!(repeated.unwrap_err().cause.code, Code::IllegalOperation);
 
     for _ in 0..2 {
-        cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+        cluster
+            .run(0, async |client| client.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await)
+            .unwrap();
     }
     assert_eq!(cluster.identity(G0).cluster, cluster.identity(GroupId::CATALOG).group_incarnation);
     assert_eq!(found(&mut cluster, 1).unwrap(), 0);
@@ -62,20 +64,22 @@ fn a_listed_group_that_was_formed_again_serves_only_once_its_loss_is_accepted() 
 fn replace_with_successor(cluster: &mut Cluster, group: GroupId) {
     let name = format!("g{}", group.0);
     cluster.form_again(group);
-    cluster.run(0, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
+    cluster.run(0, async move |it| it.begin().await?.ddl().add_group_again(&name, vec![name.clone()]).await).unwrap();
 }
 
 #[test]
 fn a_successor_does_not_serve_a_route_that_its_predecessor_knew_to_be_stale() {
     let changes: [fn(&mut Cluster); 2] = [
         |cluster| {
-            let moving = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+            let moving =
+                async |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await;
             cluster.run(0, moving).unwrap();
         },
         |cluster| {
-            cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
             fill(cluster);
-            let moving = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+            let moving =
+                async |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await;
             cluster.run(0, moving).unwrap();
         },
     ];
@@ -107,7 +111,7 @@ fn nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor() {
     cluster.paused = Some(1);
     cluster.elect(G1);
     fill(&mut cluster);
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
     replace_with_successor(&mut cluster, G0);
 
     cluster.paused = None;
@@ -120,7 +124,7 @@ fn nor_does_it_view_holder_a_view_that_has_been_changed() {
     const SOME: &str = "freight.some";
     let define = |cluster: &mut Cluster, limit: i32, change| {
         let view = View::new("stock", vec![bytes(rawdoc! { "$limit": limit })]);
-        cluster.run(0, async move |it| it.begin().await?.define_view(SOME, view, change).await).unwrap();
+        cluster.run(0, async move |it| it.begin().await?.ddl().define_view(SOME, view, change).await).unwrap();
     };
     let count = async |it: Client| it.begin().await?.count(SOME, query(rawdoc! {}), 0, None).await;
     let mut cluster = Cluster::new(1);
@@ -147,7 +151,7 @@ fn nor_does_it_view_holder_a_view_that_has_been_changed() {
 fn a_running_router_does_not_take_a_new_catalog_for_its_own() {
     let mut cluster = Cluster::new(1);
     cluster.form_again(GroupId::CATALOG);
-    let cause = cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap_err().cause;
+    let cause = cluster.run(0, async |client| client.begin().await?.ddl().list_groups().await).unwrap_err().cause;
     assert!(cause.to_string().contains("restart this router"), "{cause}");
 }
 
@@ -162,15 +166,17 @@ fn a_move_does_not_go_on_with_the_successor_of_a_group_that_held_part_of_its_cop
             cluster.add_group(1);
             let mover = cluster.worker(0).router().clone();
             mover.hold(HoldPoint::MoveCopying, None).unwrap();
-            let moving =
-                cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+            let moving = cluster
+                .start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
             cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
 
             cluster.form_again(lost);
             mover.lift(HoldPoint::MoveCopying);
             cluster.pass(wait_ms);
             let name = format!("g{}", lost.0);
-            cluster.run(1, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
+            cluster
+                .run(1, async move |it| it.begin().await?.ddl().add_group_again(&name, vec![name.clone()]).await)
+                .unwrap();
             cluster.finish(moving).ok();
             assert_eq!(found(&mut cluster, 2).unwrap(), left, "group {lost} lost, after {wait_ms} ms");
         }
@@ -215,7 +221,7 @@ fn groups_keep_the_documents_of_a_collection_that_such_a_catalog_has_forgotten()
     cluster.vouch_for(GroupId::CATALOG, old);
     let make_and_drop = async |client: Client| {
         client.begin().await?.write(NOTES, vec![insert(rawdoc! {})], true).await?;
-        client.begin().await?.drop_collection(NOTES).await
+        client.begin().await?.ddl().drop_collection(NOTES).await
     };
     cluster.run(1, make_and_drop).unwrap();
     // Until the drop has been forgotten, and whatever was dropped then has left the history.
@@ -234,7 +240,7 @@ fn with_group_left_joining() -> Cluster {
         enrolments += usize::from(is_enrolment(request));
         if is_enrolment(request) && enrolments > 1 { Lose::Request } else { Lose::Nothing }
     });
-    let _adding = cluster.start(2, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await);
+    let _adding = cluster.start(2, async |client| client.begin().await?.ddl().add_group("g1", vec!["g1".into()]).await);
     cluster.pass(500);
     cluster.kill_router(2);
     cluster.heal();
@@ -243,7 +249,7 @@ fn with_group_left_joining() -> Cluster {
 }
 
 fn joined(cluster: &mut Cluster) -> Vec<String> {
-    let groups = cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap();
+    let groups = cluster.run(0, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
     groups.into_iter().filter(|group| !group.joining).map(|group| group.name).collect()
 }
 
@@ -257,14 +263,14 @@ fn the_balancer_finishes_adding_a_group_that_was_left_joining() {
 #[test]
 fn a_group_that_was_left_joining_is_listed_and_can_be_removed() {
     let mut cluster = with_group_left_joining();
-    assert_eq!(cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap().len(), 2);
-    while cluster.run(0, async |client| client.begin().await?.remove_group("g1").await).unwrap().state
+    assert_eq!(cluster.run(0, async |client| client.begin().await?.ddl().list_groups().await).unwrap().len(), 2);
+    while cluster.run(0, async |client| client.begin().await?.balancer().remove_group("g1").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(100);
     }
     cluster.lose_primary(G1);
-    cluster.run(0, async |client| client.begin().await?.hold_snapshot().await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.admin().hold_snapshot().await).unwrap();
 }
 
 #[test]
@@ -272,11 +278,11 @@ fn a_handover_that_only_its_recipient_knows_of_outlives_the_loss_of_its_donor() 
     let mut cluster = Cluster::new(1);
     fill(&mut cluster);
     cluster.add_group(1);
-    cluster.run(1, async |client| client.begin().await?.list_groups().await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
     assert_eq!(found(&mut cluster, 1).unwrap(), 10);
     let mover = cluster.worker(0).router().clone();
     mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
-    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) == 1);
     cluster.lose_primary(GroupId::CATALOG);
     mover.lift(HoldPoint::MoveHandedOver);
@@ -285,7 +291,7 @@ fn a_handover_that_only_its_recipient_knows_of_outlives_the_loss_of_its_donor() 
     cluster.form_again(G0);
     cluster.elect(GroupId::CATALOG);
 
-    cluster.run(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    cluster.run(2, async |it| it.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await).unwrap();
     cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 11 })).await).unwrap();
     cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 12 })).await).unwrap();
     assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [13; 2]);
@@ -298,7 +304,7 @@ fn routers_agree_wherever_a_move_loses_its_donor_its_router_and_the_catalog() {
         fill(&mut cluster);
         cluster.add_group(1);
         let moving =
-            cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+            cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
         cluster.pass(steps);
         if moving.is_done() {
             return;
@@ -308,9 +314,11 @@ fn routers_agree_wherever_a_move_loses_its_donor_its_router_and_the_catalog() {
         cluster.kill_router(0);
         cluster.form_again(G0);
         cluster.elect(GroupId::CATALOG);
-        cluster.run(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+        cluster.run(2, async |it| it.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await).unwrap();
         cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
-        cluster.run(2, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        cluster
+            .run(2, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await)
+            .unwrap();
         let counts = [1, 2].map(|router| found(&mut cluster, router).unwrap());
         assert!(counts == [1; 2] || counts == [11; 2], "{counts:?} after {steps} steps");
     }
@@ -322,7 +330,7 @@ fn a_collection_that_a_vouched_catalog_has_forgotten_is_the_same_for_every_route
     let old = cluster.store_of(GroupId::CATALOG);
     fill(&mut cluster);
     let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![index]).await).unwrap();
     cluster.vouch_for(GroupId::CATALOG, old);
     cluster.kill_router(0);
     cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
@@ -340,21 +348,22 @@ fn a_successor_does_not_answer_for_a_time_before_its_predecessor_gave_a_range_aw
     let mut cluster = Cluster::new(1);
     fill(&mut cluster);
     cluster.add_group(1);
-    let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+    let at = Some(cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
     replace_with_successor(&mut cluster, G0);
     let read = |cluster: &mut Cluster, router, at| {
         let then = move |client: Client| client.in_mode(id(1).session, Mode::Snapshot { at });
         let found = cluster.run(router, async move |it| then(it).find(find(rawdoc! {})).await);
-        let page = cluster.run(router, async move |it| then(it).begin().await?.read_snapshot(STOCK, "g0", None).await);
+        let page =
+            cluster.run(router, async move |it| then(it).begin().await?.admin().read_snapshot(STOCK, "g0", None).await);
         [found, page.map(|page| page.documents)].map(|it| it.map(|found| found.len()).map_err(|it| it.cause.code))
     };
     assert_eq!(read(&mut cluster, 0, at), [Err(Code::SnapshotUnavailable); 2]);
 
     // It does for a later time, even to a router that heard of it only afterwards.
     cluster.paused = Some(2);
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
-    let later = Some(cluster.run(0, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    let later = Some(cluster.run(0, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
     cluster.pass(10);
     cluster.paused = None;
     assert_eq!(read(&mut cluster, 2, later), [Ok(10); 2]);
@@ -410,7 +419,7 @@ fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_i
     cluster.lose(|to, it| {
         if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
     });
-    let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    let adding = cluster.start(2, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(3000);
     let committed = [1, 2].map(|session| {
         let document = rawdoc! { "_id": 10 + session, "site": 2, "count": session };
@@ -427,7 +436,8 @@ fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_i
 
 #[test]
 fn a_stale_definition_that_a_stalled_move_gives_a_successor_misleads_no_router() {
-    let move_to = |to| async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+    let move_to =
+        |to| async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await;
     let mut cluster = Cluster::new(1);
     fill(&mut cluster);
     cluster.add_group(1);
@@ -439,7 +449,7 @@ fn a_stale_definition_that_a_stalled_move_gives_a_successor_misleads_no_router()
     cluster.run(0, move_to("g0")).unwrap();
     replace_with_successor(&mut cluster, G1);
     for router in [1, 2] {
-        cluster.run(router, async |client| client.begin().await?.list_groups().await).unwrap();
+        cluster.run(router, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
     }
     cluster.pass(2000);
 
@@ -454,7 +464,7 @@ fn leave_successor_joining(cluster: &mut Cluster) -> Pending<Result<()>> {
     cluster.lose(|to, it| {
         if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
     });
-    let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    let adding = cluster.start(2, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(3000);
     adding
 }
@@ -514,7 +524,7 @@ fn a_write_that_waited_for_a_lost_group_goes_to_its_successor_only_once_its_rout
     let writing = cluster.start(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await);
     cluster.pass(10);
     cluster.paused = Some(1);
-    cluster.run(0, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await).unwrap();
     assert_eq!(found(&mut cluster, 0).unwrap(), 0);
     let entries = SystemCollection::Collections.route().entry().id;
     cluster.lose(
@@ -538,10 +548,11 @@ fn a_lost_donors_choice_is_not_recorded_against_its_recipients_word() {
         let mover = cluster.worker(0).router().clone();
         mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
         let moving =
-            cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+            cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
         cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) == 1);
         cluster.form_again(G0);
-        let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await);
+        let adding =
+            cluster.start(2, async |it| it.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await);
         cluster.pass(steps);
         if adding.is_done() {
             return;
@@ -558,7 +569,7 @@ fn a_lost_donors_choice_is_not_recorded_against_its_recipients_word() {
         assert!(counts == [1; 3] || counts == [11; 3], "{counts:?} after {steps} steps");
         for group in ["g0", "g1"] {
             cluster
-                .run(2, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, group).await)
+                .run(2, async move |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, group).await)
                 .unwrap();
             assert_eq!(found(&mut cluster, 1).unwrap(), counts[0], "after {steps} steps");
         }
@@ -587,7 +598,7 @@ fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
     let (owner, other) = if documents(&cluster, G0) > 0 { (G0, "g1") } else { (G1, "g0") };
     let (before, mover) = (documents(&cluster, owner), cluster.worker(0).router().clone());
     mover.hold(HoldPoint::MoveCopying, None).unwrap();
-    cluster.start(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, other).await);
+    cluster.start(0, async move |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, other).await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
     hold_up_adoption(&mut cluster);
@@ -604,10 +615,10 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
     cluster.add_group(2);
     let old = cluster.store_of(GroupId::CATALOG);
     fill(&mut cluster);
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
     let (before, mover) = (cluster.rows(G0, Table::Documents, &[]), cluster.worker(0).router().clone());
     mover.hold(HoldPoint::MoveCopying, None).unwrap();
-    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
     cluster.vouch_for(GroupId::CATALOG, old);
@@ -622,7 +633,7 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
         }
     });
     cluster.pass_until(|_| is_asked.get());
-    while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+    while cluster.run(1, async |it| it.begin().await?.balancer().remove_group("g2").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(100);
@@ -639,16 +650,16 @@ fn nor_on_that_of_one_whose_removal_the_catalog_has_forgotten_too() {
     cluster.add_group(1);
     cluster.add_group(2);
     let old = cluster.store_of(GroupId::CATALOG);
-    while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+    while cluster.run(1, async |it| it.begin().await?.balancer().remove_group("g2").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(100);
     }
     fill(&mut cluster);
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
     let (before, mover) = (cluster.rows(G0, Table::Documents, &[]), cluster.worker(0).router().clone());
     mover.hold(HoldPoint::MoveCopying, None).unwrap();
-    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
     hold_up_adoption(&mut cluster);
@@ -666,7 +677,7 @@ fn but_it_still_tells_a_recipient_of_a_drop() {
     cluster.add_group(1);
     let mover = cluster.worker(0).router().clone();
     mover.hold(HoldPoint::MoveCopying, None).unwrap();
-    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
     cluster.lose(|to, it| {
@@ -676,7 +687,7 @@ fn but_it_still_tells_a_recipient_of_a_drop() {
             Lose::Nothing
         }
     });
-    cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
     cluster.kill_router(1);
     cluster.heal();
     let holds_it = |cluster: &Cluster| cluster.rows(G1, Table::Records, b"o") > 0;
@@ -705,12 +716,14 @@ fn what_a_vouched_catalog_still_has_is_served_in_its_later_elections() {
         let make = |cluster: &mut Cluster| {
             fill(cluster);
             let view = View::new("stock", vec![bytes(rawdoc! { "$limit": 2 })]);
-            cluster.run(0, async |it| it.begin().await?.define_view(SOME, view, ViewChange::Create).await).unwrap();
+            cluster
+                .run(0, async |it| it.begin().await?.ddl().define_view(SOME, view, ViewChange::Create).await)
+                .unwrap();
         };
         make(&mut cluster);
         cluster.run(0, async |client| client.write(insert(rawdoc! {})).await).unwrap();
         let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![index]).await).unwrap();
         cluster.vouch_for(GroupId::CATALOG, if is_forgotten { empty } else { cluster.store_of(GroupId::CATALOG) });
         // This one does nothing that would give it the routes.
         cluster.paused = Some(2);
@@ -736,14 +749,14 @@ fn a_lost_groups_word_on_a_sharding_does_not_hide_what_its_successor_holds() {
         cluster.run(0, async |client| client.write(clear).await).unwrap();
         cluster.add_group(1);
         let key = bytes(rawdoc! { "_id": "hashed" });
-        let sharding = cluster.start(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await);
+        let sharding = cluster.start(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await);
         cluster.pass(steps);
         if sharding.is_done() {
             return;
         }
         cluster.paused = Some(0);
         cluster.form_again(G0);
-        cluster.run(1, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+        cluster.run(1, async |it| it.begin().await?.ddl().add_group_again("g0", vec!["g0".into()]).await).unwrap();
         let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
         cluster.run(1, async |client| client.write_all(documents, false).await).unwrap();
         cluster.paused = None;
@@ -764,7 +777,7 @@ fn a_write_that_was_reported_aborted_misses_no_collection_in_a_group_that_is_joi
     cluster.lose(|to, it| {
         if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
     });
-    let adding = cluster.start(2, async |it| it.begin().await?.add_group("g2", vec!["g2".into()]).await);
+    let adding = cluster.start(2, async |it| it.begin().await?.ddl().add_group("g2", vec!["g2".into()]).await);
     cluster.pass(500);
     cluster.run(0, async |it| it.retryable(id(2)).write(add(0, 1)).await).unwrap();
     let refusal = cluster.run(0, async |it| it.retryable(id(1)).write(add(0, 1)).await).unwrap_err();
@@ -784,11 +797,11 @@ fn a_global_index_is_not_copied_from_a_successor_that_is_joining() {
     }
     let index = async |it: Client| {
         let global = bytes(rawdoc! { "key": { "count": 1 }, "name": "count", "global": true });
-        it.begin().await?.create_indexes(STOCK, vec![global]).await
+        it.begin().await?.ddl().create_indexes(STOCK, vec![global]).await
     };
     let move_last = |to| {
         async move |it: Client| {
-            it.begin().await?.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 2 })), to).await
+            it.begin().await?.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 2 })), to).await
         }
     };
     cluster.run(0, index).unwrap();
@@ -802,7 +815,7 @@ fn a_global_index_is_not_copied_from_a_successor_that_is_joining() {
     cluster.pass(200);
     cluster.kill_router(1);
     cluster.form_again(G2);
-    let accepting = cluster.start(0, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    let accepting = cluster.start(0, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(200);
     assert!(!accepting.is_done());
     cluster.run(0, index).unwrap();

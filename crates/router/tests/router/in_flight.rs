@@ -24,16 +24,16 @@ enum Step {
 async fn take(step: Step, operation: &mut Operation) -> Result<()> {
     match step {
         Step::Move(site, to) => {
-            operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), to).await
+            operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), to).await
         }
         Step::RenameAndBack => {
-            operation.rename_collection(STOCK, OTHER, false).await?;
-            operation.rename_collection(OTHER, STOCK, false).await
+            operation.ddl().rename_collection(STOCK, OTHER, false).await?;
+            operation.ddl().rename_collection(OTHER, STOCK, false).await
         }
         Step::CopyOver => {
             operation.aggregate(STOCK, &[bytes(rawdoc! { "$out": "other" })], None, Batching::default()).await?;
-            operation.drop_collection(STOCK).await?;
-            operation.rename_collection(OTHER, STOCK, false).await
+            operation.ddl().drop_collection(STOCK).await?;
+            operation.ddl().rename_collection(OTHER, STOCK, false).await
         }
     }
 }
@@ -136,7 +136,7 @@ fn a_write_that_ran_before_its_collection_was_renamed_is_not_told_that_it_matche
     for is_retryable in [false, true] {
         let mut cluster = Cluster::with_stock();
         let (writing, _) = hold_up(&mut cluster, add(0, 1), is_retryable, Lose::Reply);
-        cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await).unwrap();
         cluster.paused = None;
         assert_eq!(cluster.finish(writing).unwrap().modified, 1);
     }
@@ -149,9 +149,9 @@ fn nor_is_it_refused_because_a_view_has_taken_the_name() {
             let mut cluster = unsharded_stock();
             let (writing, _) = hold_up(&mut cluster, write.clone(), is_retryable, loss);
             let leave_a_view = async |it: Client| {
-                it.begin().await?.rename_collection(STOCK, OTHER, false).await?;
+                it.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await?;
                 let view = View::new("other", Vec::new());
-                it.begin().await?.define_view(STOCK, view, ViewChange::Create).await
+                it.begin().await?.ddl().define_view(STOCK, view, ViewChange::Create).await
             };
             cluster.run(0, leave_a_view).unwrap();
             cluster.paused = None;
@@ -182,11 +182,11 @@ fn a_write_to_many_that_a_rename_stops_counts_what_its_first_copy_did() {
     for (loss, changed) in [(Lose::Reply, 3), (Lose::Request, 2)] {
         let mut cluster = Cluster::with_stock();
         let writing = hold_up_many(&mut cluster, G1, loss);
-        cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await).unwrap();
         cluster.paused = None;
         let outcome = cluster.finish(writing).unwrap().remove(0);
         assert_eq!(outcome.result.as_ref().unwrap_err().code, Code::QueryPlanKilled);
-        cluster.run(0, async |it| it.begin().await?.rename_collection(OTHER, STOCK, false).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().rename_collection(OTHER, STOCK, false).await).unwrap();
         assert_eq!((outcome.applied().modified, cluster.counts().iter().sum()), (changed as u64, changed));
     }
 }
@@ -213,15 +213,15 @@ fn it_gives_no_count_if_the_group_with_the_receipts_has_been_removed() {
     }
     let writing = hold_up_many(&mut cluster, G1, Lose::Reply);
     cluster.run(0, async |it| {
-        while it.begin().await.unwrap().remove_group("g1").await.unwrap().state != RemovalState::Completed {
+        while it.begin().await.unwrap().balancer().remove_group("g1").await.unwrap().state != RemovalState::Completed {
             it.worker.sleep(std::time::Duration::from_millis(100)).await;
         }
     });
-    cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await).unwrap();
     cluster.paused = None;
     let error = cluster.finish(writing).unwrap_err();
     assert_eq!((error.cause.code, error.advice), (Code::OutcomeUnknown, Advice::None));
-    cluster.run(0, async |it| it.begin().await?.rename_collection(OTHER, STOCK, false).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().rename_collection(OTHER, STOCK, false).await).unwrap();
     assert_eq!(cluster.counts(), [1, 1, 1]);
 }
 
@@ -234,12 +234,12 @@ fn a_move_goes_on_if_its_donor_is_removed_before_it_has_answered() {
         if is_held && first.set(()).is_ok() { Lose::Request } else { Lose::Nothing }
     });
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    let moving = cluster.start(1, async move |it| it.begin().await?.move_range(STOCK, range, "g2").await);
+    let moving = cluster.start(1, async move |it| it.begin().await?.ddl().move_range(STOCK, range, "g2").await);
     cluster.pass(20);
     assert!(!moving.is_done());
     cluster.paused = Some(1);
     cluster.run(0, async |it| {
-        while it.begin().await.unwrap().remove_group("g1").await.unwrap().state != RemovalState::Completed {
+        while it.begin().await.unwrap().balancer().remove_group("g1").await.unwrap().state != RemovalState::Completed {
             it.worker.sleep(std::time::Duration::from_millis(100)).await;
         }
     });

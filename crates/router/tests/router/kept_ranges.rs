@@ -22,7 +22,7 @@ fn with_kept_range() -> (Cluster, MemoryStore) {
     let step = |request: &Request| if let Request::Transfer(step) = request { Some(*step.clone()) } else { None };
     cluster
         .lose(move |_, it| if matches!(step(it), Some(Transfer::HandOver(_))) { Lose::Request } else { Lose::Nothing });
-    let moving = cluster.start(0, async |it| it.begin().await?.move_range(STOCK, site(0), "g1").await);
+    let moving = cluster.start(0, async |it| it.begin().await?.ddl().move_range(STOCK, site(0), "g1").await);
     cluster.pass(300);
     let offer = |(_, request): &_| if let Transfer::Offer(offer) = step(request)? { Some(offer) } else { None };
     let offer = cluster.requests.iter().find_map(offer).unwrap();
@@ -47,13 +47,13 @@ fn is_check(step: &Transfer) -> bool {
 }
 
 fn finalize(cluster: &mut Cluster) -> Result<(), Code> {
-    let finalize = async |it: Client| it.begin().await?.finalize_upgrade(NEWEST_FORMAT.into()).await;
+    let finalize = async |it: Client| it.begin().await?.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await;
     cluster.run(0, finalize).map(drop).map_err(|it| it.cause.code)
 }
 
 fn copies_in_donor(cluster: &mut Cluster) -> u64 {
     cluster.pass(1000);
-    let shares = cluster.run(1, async |it| it.begin().await?.shares().await).unwrap();
+    let shares = cluster.run(1, async |it| it.begin().await?.balancer().shares().await).unwrap();
     shares.iter().filter(|share| share.group == "g0").map(|share| share.documents).sum()
 }
 
@@ -81,7 +81,7 @@ fn a_kept_range_stays_whole_and_holds_up_finalising_until_its_member_is_back() {
 fn its_donor_is_not_removed_meanwhile() {
     let (mut cluster, _) = with_kept_range();
     cluster.set_disk_full(G0, true);
-    let remove = async |it: Client| it.begin().await?.remove_group("g0").await;
+    let remove = async |it: Client| it.begin().await?.balancer().remove_group("g0").await;
     cluster.run(0, remove).unwrap();
     cluster.pass(8000);
     assert_eq!((cluster.run(0, remove).unwrap().state, copies_in_donor(&mut cluster)), (RemovalState::Ongoing, 101));

@@ -112,7 +112,7 @@ fn outcome(setting: Setting, change: WriteOp, statement: Statement, lead: Durati
         let spec = bytes(rawdoc! { "key": { "site": 1, "count": 1 }, "name": "count", "unique": true });
         let global = bytes(rawdoc! { "key": { "count": 1 }, "name": "global", "global": true });
         for spec in [spec, global] {
-            cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
         }
         cluster.pass(200);
     }

@@ -24,6 +24,7 @@ const ORDER: &[&str] = &[
     "reshape",
     "access",
     "admin",
+    "commands",
     "state",
     "router",
     "worker",
@@ -44,6 +45,10 @@ const OWNERS: &[(&str, &str)] = &[
     ("Balancer", "reshape/"),
     ("Access", "access/"),
     ("Admin", "admin/"),
+    ("DdlCommand", "ddl/"),
+    ("BalancerCommand", "reshape/"),
+    ("AccessCommand", "access/"),
+    ("AdminCommand", "admin/"),
     ("Router", "router.rs"),
     ("Worker", "worker.rs"),
 ];
@@ -152,25 +157,22 @@ fn no_folder_goes_round_its_handle() {
     assert_eq!(users_of("Driver("), ["worker.rs"]);
 }
 
-/// The later folders give `Operation` methods too, which make their own handles. An import is not needed to call one.
+/// Each later folder keeps its commands on a type of its own, which a file must import and so cannot call out of order.
 #[test]
-fn no_folder_calls_a_later_ones_commands() {
-    let files = files();
-    let place = |file: &str| ORDER.iter().position(|module| file.split(['/', '.']).next() == Some(module));
-    let mut checked = 0;
-    for (file, text) in files.iter().filter(|(file, _)| place(file) > place("operation")) {
-        let blocks = text.split("\nimpl Operation {").skip(1).filter_map(|rest| rest.split("\n}").next());
-        for signature in blocks.flat_map(str::lines).filter(|line| line.starts_with("    pub")) {
-            let name = signature.split_once("fn ").unwrap().1.split(['(', '<']).next().unwrap();
-            for (caller, text) in files.iter().filter(|(caller, _)| place(caller) < place(file)) {
-                let has_self = text.contains("\nimpl Operation {");
-                let calls_on = |receiver| text.contains(&format!("{receiver}.{name}("));
-                assert!(!(calls_on("operation") || has_self && calls_on("self")), "{caller} calls {name}, of {file}");
-            }
-            checked += 1;
+fn no_administrative_folder_extends_an_operation() {
+    let may_extend = |file: &str| ["read/", "write/", "operation/"].iter().any(|folder| file.starts_with(folder));
+    let breaches = Layers { source: source(), order: ORDER, owners: &[("Operation", "commands.rs")] }.breaches();
+    let extenders = breaches.iter().filter_map(|breach| Some(breach.split_once(" has an `impl Operation`")?.0));
+    // That one file implements `WriteResults`, by which a pipeline's `$out` or `$merge` reaches `Ddl`.
+    assert_eq!(Vec::from_iter(extenders.filter(|file| !may_extend(file))), ["ddl/repair.rs"]);
+    for (file, text) in files() {
+        assert!(may_extend(&file) || file == "commands.rs" || !text.contains("impl Operation {"), "{file}");
+        // These need no import, and so are only for other crates.
+        for accessor in [".ddl()", ".balancer()", ".access()", ".admin()"] {
+            assert!(!text.contains(accessor), "{file} calls {accessor}");
         }
+        assert!(!text.contains("Target = Operation;"), "{file} derefs to an operation");
     }
-    assert!(checked > 30, "only {checked} methods were found");
 }
 
 #[test]

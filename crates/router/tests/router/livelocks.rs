@@ -407,7 +407,7 @@ fn a_move_ends_though_writes_to_its_range_outrun_its_parcels() {
         }
     });
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-    let moving = cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, "g1").await);
+    let moving = cluster.start(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, "g1").await);
     for _ in 0..60 {
         let before = written.get();
         // Its recipient is slow.
@@ -446,7 +446,7 @@ fn and_though_they_change_all_of_it_between_any_two_pauses() {
     };
     let writers: Vec<_> = (100..400).map(start_writer).collect();
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-    let moving = cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, "g1").await);
+    let moving = cluster.start(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, "g1").await);
     for _ in 0..2500 {
         // Its recipient is slow.
         if !moving.is_done() {
@@ -500,7 +500,7 @@ impl Crowd {
 /// Through the router with the site's number.
 fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    cluster.start(site as usize, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+    cluster.start(site as usize, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await)
 }
 
 /// The routers that carry the moves get two round trips in each period.
@@ -567,7 +567,7 @@ fn two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom() {
 fn a_long_pause_ends_once_it_gains_nothing() {
     let (mut cluster, mut crowd) = (Cluster::with_stock(), Crowd::default());
     let middle = bytes(rawdoc! { "site": 0 });
-    cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().split(STOCK, middle).await).unwrap();
     crowd.join(&mut cluster, 0, 100);
     let moving = start_move(&mut cluster, 0, "g1");
     let [pauses, renewals, handovers] = [(); 3].map(|()| Rc::new(Cell::new(0)));

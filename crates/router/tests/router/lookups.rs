@@ -11,7 +11,7 @@ const PARCELS: i32 = 30;
 fn with_parcels() -> Cluster {
     let mut cluster = Cluster::with_sites();
     let spec = bytes(rawdoc! { "key": { "label": 1 }, "name": "label" });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
     let parcels = (0..PARCELS).map(|id| insert(rawdoc! { "_id": id, "site": id % 3, "label": 100 + id }));
     cluster.run(0, async |client| client.write_all(parcels.collect(), false).await).unwrap();
     cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();

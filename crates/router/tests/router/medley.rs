@@ -65,9 +65,9 @@ fn play(seed: u64) {
     (0..3).for_each(|router| (0..seed).for_each(|_| _ = cluster.worker(router).random()));
     cluster.run(0, async |client| {
         let mut operation = client.begin().await.unwrap();
-        operation.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
+        operation.ddl().shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
         for site in 1..SITES {
-            operation.split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
+            operation.ddl().split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
         }
         let pallet = |n| insert(rawdoc! { "_id": n, "site": n % SITES, "tag": n % TAGS, "count": 0, "visits": 0 });
         client.write_all((0..PALLETS).map(pallet).collect(), false).await.unwrap();
@@ -100,7 +100,7 @@ fn play(seed: u64) {
             cluster.elect(if group == GROUPS { GroupId::CATALOG } else { GroupId(group) });
         }
         if round == 6 && seed % 3 == 2 {
-            cluster.run(0, async |client| client.begin().await?.remove_group("g1").await).unwrap();
+            cluster.run(0, async |client| client.begin().await?.balancer().remove_group("g1").await).unwrap();
         }
     }
     shared.stopping.set(true);
@@ -222,7 +222,7 @@ impl Actor {
         self.rest(30).await;
         let client = match self.pick(3) {
             0 => {
-                let at = Some(self.client.begin().await?.hold_snapshot().await?);
+                let at = Some(self.client.begin().await?.admin().hold_snapshot().await?);
                 self.rest(400).await;
                 self.client.in_mode(self.id.session, Mode::Snapshot { at })
             }
@@ -264,24 +264,24 @@ impl Actor {
     async fn move_site(&self) -> Result<()> {
         self.rest(100).await;
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": self.pick(SITES) }));
-        self.client.begin().await?.move_range(STOCK, range, &format!("g{}", self.pick(GROUPS as i32))).await
+        self.client.begin().await?.ddl().move_range(STOCK, range, &format!("g{}", self.pick(GROUPS as i32))).await
     }
 
     async fn rename_and_back(&self) -> Result<()> {
         self.rest(2000).await;
         if self.shared.is_renamed {
-            self.client.begin().await?.rename_collection(STOCK, "freight.other", true).await.unwrap();
+            self.client.begin().await?.ddl().rename_collection(STOCK, "freight.other", true).await.unwrap();
             self.rest(40).await;
             // An index build may have made an empty collection in its place.
-            self.client.begin().await?.rename_collection("freight.other", STOCK, true).await.unwrap();
+            self.client.begin().await?.ddl().rename_collection("freight.other", STOCK, true).await.unwrap();
         }
         Ok(())
     }
 
     async fn change_index(&self) -> Result<()> {
         self.rest(800).await;
-        self.client.begin().await?.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "tag": 1 } })]).await?;
+        self.client.begin().await?.ddl().create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "tag": 1 } })]).await?;
         self.rest(1500).await;
-        self.client.begin().await?.drop_indexes(STOCK, IndexChoice::All).await.map(drop)
+        self.client.begin().await?.ddl().drop_indexes(STOCK, IndexChoice::All).await.map(drop)
     }
 }

@@ -87,7 +87,7 @@ fn nor_does_it_while_no_data_node_answers_though_an_operator_can_look() {
     let mut cluster = forked_catalog(1);
     cluster.lose_primary(G0);
     assert_eq!(count(&mut cluster, 2), None);
-    assert_eq!(cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap().len(), 1);
+    assert_eq!(cluster.run(2, async |client| client.begin().await?.ddl().list_groups().await).unwrap().len(), 1);
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn fill(cluster: &mut Cluster) {
 
 fn move_to(cluster: &mut Cluster, group: &'static str) {
     let change =
-        async move |client: Client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, group).await;
+        async move |client: Client| client.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, group).await;
     cluster.run(1, change).unwrap();
 }
 
@@ -83,7 +83,7 @@ fn a_miss_agrees_with_its_copy_wherever_the_collection_is_made() {
 fn a_miss_stops_a_collection_that_was_about_to_be_made_without_its_receipt() {
     for (down, steps) in [G0, G1, G2].into_iter().flat_map(|down| (0..16).map(move |steps| (down, steps))) {
         let mut cluster = Cluster::new(3);
-        let making = cluster.start(1, async |client| client.begin().await?.create_collection(STOCK).await);
+        let making = cluster.start(1, async |client| client.begin().await?.ddl().create_collection(STOCK).await);
         cluster.pass(steps);
         cluster.paused = Some(1);
         cluster.lose_primary(down);

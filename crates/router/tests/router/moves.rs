@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 
 fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
     cluster.pass(100);
 }
 
@@ -52,11 +52,13 @@ fn moves_that_run_together_copy_other_collections_sessions_once() {
     let mut cluster = Cluster::with_stock();
     let names: Vec<_> = (0..8).map(|number| format!("small.c{number}")).collect();
     let start_move = |cluster: &mut Cluster, name: String, to: &'static str| {
-        cluster.start(0, async move |client| client.begin().await?.move_range(&name, RangeChoice::Everything, to).await)
+        cluster.start(0, async move |client| {
+            client.begin().await?.ddl().move_range(&name, RangeChoice::Everything, to).await
+        })
     };
     for name in names.clone() {
         let created = name.clone();
-        cluster.run(0, async move |client| client.begin().await?.create_collection(&created).await).unwrap();
+        cluster.run(0, async move |client| client.begin().await?.ddl().create_collection(&created).await).unwrap();
         let moving = start_move(&mut cluster, name, "g0");
         cluster.finish(moving).unwrap();
     }
@@ -109,11 +111,11 @@ fn a_move_that_is_called_off_lets_the_change_through() {
     cluster.run(0, async |client| client.write_all(crates, false).await).unwrap();
     let moving = cluster.start(0, async |client| {
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-        client.begin().await?.move_range(STOCK, range, "g2").await
+        client.begin().await?.ddl().move_range(STOCK, range, "g2").await
     });
     cluster.pass(10);
-    let renaming =
-        cluster.start(1, async |client| client.begin().await?.rename_collection(STOCK, "freight.other", true).await);
+    let renaming = cluster
+        .start(1, async |client| client.begin().await?.ddl().rename_collection(STOCK, "freight.other", true).await);
     // Its router is the slower.
     for step in 0..5000 {
         cluster.paused = (step % 3 > 0).then_some(1);

@@ -56,7 +56,7 @@ fn documents_of_transaction(cluster: &mut Cluster) -> usize {
 }
 
 fn remove(cluster: &mut Cluster, name: &'static str) {
-    let remove = async move |it: Client| it.begin().await?.remove_group(name).await;
+    let remove = async move |it: Client| it.begin().await?.balancer().remove_group(name).await;
     let is_removed = |_| {
         cluster.pass(1000);
         cluster.run(1, remove).unwrap().state == RemovalState::Completed
@@ -245,7 +245,7 @@ fn so_does_one_by_an_earlier_release() {
     };
     let outcomes = outcomes_of(&mut cluster).iter().map(as_it_was).collect();
     let mut restored = Cluster::new(1);
-    restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
+    restored.run(0, async |it| it.begin().await?.admin().restore_outcomes(outcomes).await).unwrap();
     let inquiry =
         Inquiry { given: id(1), sought: Sought::Transaction, user: None, may_ask_of_others: true, ran_here: false };
     let found = restored.run(1, async move |it| it.worker.restored_status(&inquiry).await);
@@ -279,12 +279,12 @@ impl Upheaval {
                 [(0, "g2"), (2, "g1"), (1, "g0")].into_iter().for_each(|(site, to)| move_site(cluster, site, to))
             }
             Self::Drop => {
-                cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+                cluster.run(1, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
                 restock(cluster);
             }
             Self::Rename => {
                 cluster
-                    .run(1, async |it| it.begin().await?.rename_collection(STOCK, "freight.old", true).await)
+                    .run(1, async |it| it.begin().await?.ddl().rename_collection(STOCK, "freight.old", true).await)
                     .unwrap();
                 restock(cluster);
             }
@@ -386,7 +386,7 @@ fn a_write_does_not_turn_an_abstention_into_a_refusal() {
     cluster.form_again(G2);
     cluster.pass(10);
     cluster.heal();
-    cluster.run(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await).unwrap();
+    cluster.run(2, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await).unwrap();
     cluster.pass_until(Cluster::is_quiet);
     assert_eq!(commit(&mut cluster, 2, Some(token)), Err(Advice::RepeatCommit));
     cluster.paused = None;

@@ -91,7 +91,7 @@ pub(crate) fn one_that_its_lost_group_had_dropped_before_a_move_commits_nowhere(
 #[test]
 fn one_that_its_lost_group_had_prepared_before_a_move_commits() {
     let mut cluster = with_prepares_of_format_29(&[G0, G1, G2], false, &[]);
-    cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
     move_site(&mut cluster, 3, "g1");
     assert_eq!(cluster.statuses().filter(|status| status.prepared == 1).count(), 3);
     lose_g2(&mut cluster, None);

@@ -484,7 +484,7 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
     for (event, fails_over) in ["move", "index", "drop"].into_iter().flat_map(|event| [(event, false), (event, true)]) {
         let mut cluster = Cluster::with_stock();
         let middle = bytes(rawdoc! { "site": 0 });
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().split(STOCK, middle).await).unwrap();
         cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
         cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
         cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
@@ -509,12 +509,14 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
         let change = cluster.start(1, async move |client| {
             let mut operation = client.begin().await?;
             match event {
-                "move" => operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": -1 })), "g2").await,
+                "move" => {
+                    operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": -1 })), "g2").await
+                }
                 "index" => {
                     let spec = rawdoc! { "key": { "site": 1, "count": 1 }, "name": "counts", "unique": true };
-                    operation.create_indexes(STOCK, vec![bytes(spec)]).await.map(drop)
+                    operation.ddl().create_indexes(STOCK, vec![bytes(spec)]).await.map(drop)
                 }
-                _ => operation.drop_collection(STOCK).await.map(drop),
+                _ => operation.ddl().drop_collection(STOCK).await.map(drop),
             }
         });
         cluster.pass(500);
@@ -553,7 +555,7 @@ fn a_transaction_that_was_reported_aborted_finds_no_stand_in_voter_in_a_joining_
         }
     });
     cluster.start_group(GroupId(3));
-    let adding = cluster.start(2, async |client| client.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    let adding = cluster.start(2, async |client| client.begin().await?.ddl().add_group("g3", vec!["g3".into()]).await);
     cluster.pass(500);
     for id in sessions() {
         cluster.run(0, async move |client| {
@@ -574,8 +576,8 @@ fn a_transaction_that_was_reported_aborted_finds_no_stand_in_voter_in_a_joining_
 fn a_commit_that_has_gone_round_an_increment_holds_up_no_tally_of_its_other_collections() {
     const INVOICES: &str = "billing.invoices";
     let mut cluster = Cluster::with_stock();
-    cluster.run(0, async |client| client.begin().await?.create_collection(INVOICES).await).unwrap();
-    cluster.run(0, async |client| client.begin().await?.move_unsharded("billing", "g0").await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_collection(INVOICES).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().move_unsharded("billing", "g0").await).unwrap();
     cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
     cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
     cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
@@ -596,8 +598,8 @@ fn a_commit_that_has_gone_round_an_increment_holds_up_no_tally_of_its_other_coll
         }
         let sizes = cluster.start(1, async |client| {
             let mut operation = client.begin().await.unwrap();
-            let invoices = operation.describe_collection(INVOICES).await.unwrap().unwrap();
-            operation.tally(&invoices).await.unwrap()
+            let invoices = operation.ddl().describe_collection(INVOICES).await.unwrap().unwrap();
+            operation.admin().tally(&invoices).await.unwrap()
         });
         cluster.pass(400);
         assert!(sizes.is_done() && cluster.statuses().any(|status| status.prepared == 2));
@@ -651,8 +653,8 @@ fn nor_does_an_insert_that_is_refused_for_its_shard_key_and_it_stays_refused() {
         cluster.elect(lost);
         assert_eq!(refusals(&mut cluster, 1), first);
         // An unsharded collection would take it.
-        cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
-        cluster.run(0, async |it| it.begin().await?.create_collection(STOCK).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().create_collection(STOCK).await).unwrap();
         assert_eq!(refusals(&mut cluster, 2), first);
         assert!(cluster.counts().is_empty());
     }
@@ -667,7 +669,7 @@ fn a_write_that_can_match_no_key_keeps_its_answer_whichever_group_is_asked() {
         sessions().map(|id| cluster.run(1, attempt(id)).unwrap().matched).collect()
     };
     let make_unsharded = |cluster: &mut Cluster| {
-        cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
         cluster.run(0, async |it| it.write(insert(rawdoc! { "site": [0, 3], "count": 0 })).await).unwrap();
     };
     for lost in [G0, G1, G2] {

@@ -30,13 +30,13 @@ struct Follower {
 impl Follower {
     /// Gives how many packs and documents it was sent.
     fn catch_up(&mut self, cluster: &mut Cluster) -> Result<usize, Code> {
-        let outline = cluster.run(1, async |it| it.begin().await?.outline_outcomes().await).unwrap().unwrap();
+        let outline = cluster.run(1, async |it| it.begin().await?.admin().outline_outcomes().await).unwrap().unwrap();
         let mut sent = 0;
         for group in outline.groups.into_iter().chain(["catalog".to_owned()]) {
             let mut has_more = true;
             while has_more {
                 let (name, bookmark) = (group.clone(), self.bookmarks.get(&group).cloned());
-                let follow = async move |it: Client| it.begin().await?.follow_outcomes(&name, bookmark).await;
+                let follow = async move |it: Client| it.begin().await?.admin().follow_outcomes(&name, bookmark).await;
                 let page: OutcomesPage = cluster.run(2, follow).map_err(|it| it.cause.code)?;
                 (has_more, sent) =
                     (page.has_more, sent + page.certain.len() + page.packed.len() + page.documents.len());
@@ -144,10 +144,10 @@ fn a_follower_misses_nothing_through_elections_moves_a_removal_and_a_restore() {
         }
         if step % 7 == 0 {
             let (range, to) = (RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), format!("g{}", step % 2));
-            cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, &to).await).unwrap();
+            cluster.run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, range, &to).await).unwrap();
         }
         while step == 32
-            && cluster.run(0, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+            && cluster.run(0, async |it| it.begin().await?.balancer().remove_group("g2").await).unwrap().state
                 != RemovalState::Completed
         {
             cluster.pass(200);
@@ -161,14 +161,14 @@ fn a_follower_misses_nothing_through_elections_moves_a_removal_and_a_restore() {
     }
     let outcomes = outcomes_of(&mut cluster);
     let restore = async move |it: Client| {
-        it.begin().await?.restore_outcomes(outcomes).await?;
-        it.begin().await?.mark_erased_outcomes("monday", Erasure::All, None).await?;
-        it.begin().await?.set_outcomes_unknown(true, None).await
+        it.begin().await?.admin().restore_outcomes(outcomes).await?;
+        it.begin().await?.admin().mark_erased_outcomes("monday", Erasure::All, None).await?;
+        it.begin().await?.admin().set_outcomes_unknown(true, None).await
     };
     cluster.run(1, restore).unwrap();
     follower.assert_has_all(&mut cluster);
     assert!(follower.documents.contains_key("unknown"));
-    cluster.run(1, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.admin().set_outcomes_unknown(false, None).await).unwrap();
     follower.assert_has_all(&mut cluster);
     laggard.assert_has_all(&mut cluster);
     assert!(!follower.documents.contains_key("unknown") && follower.documents.len() > 3);

@@ -78,7 +78,7 @@ impl History {
 
     fn check_restored_from(&self, outcomes: Vec<Document>) {
         let mut restored = Cluster::new(1);
-        restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
+        restored.run(0, async |it| it.begin().await?.admin().restore_outcomes(outcomes).await).unwrap();
         let mut ask = |given, sought| {
             let inquiry = Inquiry { given, sought, user: None, may_ask_of_others: true, ran_here: false };
             restored.run(1, async move |it| it.worker.restored_status(&inquiry).await).unwrap()
@@ -104,14 +104,15 @@ impl Listing {
     }
 
     fn possible(&self, cluster: &mut Cluster) -> Self {
-        let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+        let at = Some(cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
         Self { mode: Mode::Snapshot { at }, next: Some(self.sequel.clone()), ..Self::certain() }
     }
 
     /// Whether there was another page.
     fn turn(&mut self, cluster: &mut Cluster) -> bool {
         let (Some(resume), mode) = (self.next.take(), self.mode) else { return false };
-        let list = async move |it: Client| it.in_mode(id(9).session, mode).begin().await?.list_outcomes(resume).await;
+        let list =
+            async move |it: Client| it.in_mode(id(9).session, mode).begin().await?.admin().list_outcomes(resume).await;
         let page = cluster.run(1 + self.documents.len() % 2, list).unwrap();
         self.documents.extend(page.documents);
         (self.next, self.sequel) = (page.resume.map(Some), page.sequel);
@@ -154,11 +155,11 @@ fn with_format(newest_format: u32) -> Cluster {
 
 fn finalize(cluster: &mut Cluster) {
     cluster.upgrade_routers();
-    cluster.run(0, async |it| it.begin().await?.finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
 }
 
 fn remove_g2(cluster: &mut Cluster) {
-    while cluster.run(0, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+    while cluster.run(0, async |it| it.begin().await?.balancer().remove_group("g2").await).unwrap().state
         != RemovalState::Completed
     {
         cluster.pass(200);
@@ -208,7 +209,7 @@ fn packs_outlast_a_move_a_removal_and_a_restore() {
         }
         history.fence_ahead(&mut cluster);
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-        cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, "g1").await).unwrap();
+        cluster.run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, range, "g1").await).unwrap();
         history.extend(&mut cluster, 5);
         remove_g2(&mut cluster);
         cluster.elect(GroupId::CATALOG);
@@ -266,7 +267,7 @@ fn a_backup_misses_nothing_whatever_happens_between_its_pages() {
         |cluster, history| {
             cluster.add_group(3);
             let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-            cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+            cluster.run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, range, "g3").await).unwrap();
             history.extend(cluster, 6);
         },
         // The outcome logs are outrun.
@@ -332,7 +333,7 @@ fn a_router_that_starts_in_a_restored_cluster_reads_no_block_unless_format_31_re
     for format in [31, 32] {
         let mut cluster = with_format(format);
         for batch in [earlier.to_vec(), later.to_vec(), naming.clone()] {
-            cluster.run(0, async |it| it.begin().await?.restore_outcomes(batch).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.admin().restore_outcomes(batch).await).unwrap();
             finalize(&mut cluster);
         }
         let reads_blocks = Rc::new(Cell::new(false));

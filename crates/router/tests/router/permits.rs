@@ -44,7 +44,7 @@ async fn attempt(
     change: impl AsyncFnOnce(&mut Operation, Worker) -> Result<()>,
 ) -> Result<()> {
     let mut operation = client.begin().await?;
-    operation.require_permit(Permit { database: "shop".into(), number });
+    operation.ddl().require_permit(Permit { database: "shop".into(), number });
     change(&mut operation, client.worker).await
 }
 
@@ -57,7 +57,7 @@ fn stays_undone(
 ) {
     hold_each_write(set_up, change.clone(), |cluster, late| {
         let (change, undo, is_undone) = (change.clone(), undo.clone(), is_undone.clone());
-        cluster.run(1, async |client| client.begin().await?.revoke_permit("shop").await).unwrap();
+        cluster.run(1, async |client| client.begin().await?.ddl().revoke_permit("shop").await).unwrap();
         cluster.run(1, async |client| attempt(client, 1, change).await).unwrap();
         cluster.run(1, async |client| undo(&mut client.begin().await?).await).unwrap();
         cluster.deliver_again(GroupId::CATALOG, late);
@@ -67,15 +67,15 @@ fn stays_undone(
 }
 
 async fn create(operation: &mut Operation) -> Result<()> {
-    operation.create_collection(STOCK).await.map(drop)
+    operation.ddl().create_collection(STOCK).await.map(drop)
 }
 
 async fn remove(operation: &mut Operation) -> Result<()> {
-    operation.drop_collection(STOCK).await.map(drop)
+    operation.ddl().drop_collection(STOCK).await.map(drop)
 }
 
 async fn exists(operation: &mut Operation) -> Result<bool> {
-    Ok(operation.describe_collection(STOCK).await?.is_some())
+    Ok(operation.ddl().describe_collection(STOCK).await?.is_some())
 }
 
 #[test]
@@ -94,11 +94,14 @@ fn a_late_create_user_brings_no_user_back() {
     stays_undone(
         || Cluster::new(1),
         async move |it, worker| {
-            it.create_user(worker.new_user(ada(), worker.new_verifier("secret")?), waybill_router::UserRoom::Limited)
+            it.access()
+                .create_user(worker.new_user(ada(), worker.new_verifier("secret")?), waybill_router::UserRoom::Limited)
                 .await
         },
-        async move |it| it.drop_users(&[ada()]).await.map(drop),
-        async move |it| Ok(it.list_users(None).await?.is_empty() && it.drop_users(&[ada()]).await? == 0),
+        async move |it| it.access().drop_users(&[ada()]).await.map(drop),
+        async move |it| {
+            Ok(it.access().list_users(None).await?.is_empty() && it.access().drop_users(&[ada()]).await? == 0)
+        },
     );
 }
 
@@ -110,14 +113,14 @@ fn a_late_insert_adds_nothing_to_the_next_collection() {
         cluster.run(0, async |client| create(&mut client.begin().await?).await).unwrap();
         let late = cluster.start(router, async |client| {
             let mut operation = client.retryable(id(1)).begin().await?;
-            operation.require_permit(Permit { database: "shop".into(), number: 0 });
+            operation.ddl().require_permit(Permit { database: "shop".into(), number: 0 });
             operation.write(STOCK, vec![insert(rawdoc! { "_id": 1 })], true).await
         });
         cluster.pass(steps);
         cluster.paused = Some(router);
         let begin_again = async |client: Client| {
             let mut operation = client.begin().await?;
-            operation.revoke_permit("shop").await?;
+            operation.ddl().revoke_permit("shop").await?;
             remove(&mut operation).await?;
             create(&mut operation).await
         };
@@ -131,7 +134,7 @@ fn a_late_insert_adds_nothing_to_the_next_collection() {
 #[test]
 fn a_write_that_nobody_repeats_does_nothing_after_a_fence() {
     let check = |cluster: &mut Cluster, late| {
-        cluster.run(1, async |client| client.begin().await?.fence_changes("freight").await).unwrap();
+        cluster.run(1, async |client| client.begin().await?.ddl().fence_changes("freight").await).unwrap();
         let look = |cluster: &mut Cluster| cluster.run(2, async |client| exists(&mut client.begin().await?).await);
         let before = look(cluster).unwrap();
         cluster.deliver_again(GroupId::CATALOG, late);
@@ -146,14 +149,16 @@ fn a_restores_fence_stops_the_late_closing_of_a_name_in_any_database() {
     let close = async |it: &mut Operation, _| {
         let closing =
             waybill_catalog::Modification { options: bytes(rawdoc! { "restoring": "replacing" }), index: None };
-        it.modify_collection(STOCK, closing).await.map(drop)
+        it.ddl().modify_collection(STOCK, closing).await.map(drop)
     };
     hold_each_write(Cluster::with_stock, close, |cluster, late| {
         let is_closed = |cluster: &mut Cluster| {
-            let found = cluster.run(1, async |it| it.begin().await?.describe_collection(STOCK).await);
+            let found = cluster.run(1, async |it| it.begin().await?.ddl().describe_collection(STOCK).await);
             waybill_document::trusted(&found.unwrap().unwrap().options).get_str("restoring").is_ok()
         };
-        cluster.run(1, async |it| it.begin().await?.fence_changes(waybill_catalog::STAGING_DATABASE).await).unwrap();
+        cluster
+            .run(1, async |it| it.begin().await?.ddl().fence_changes(waybill_catalog::STAGING_DATABASE).await)
+            .unwrap();
         let was_closed = is_closed(cluster);
         cluster.deliver_again(GroupId::CATALOG, late);
         assert_eq!(is_closed(cluster), was_closed);

@@ -30,7 +30,7 @@ fn sorts_skips_and_limits_agree_with_a_plain_list_with_an_index_or_without() {
     for indexed in [false, true] {
         if indexed {
             let spec = bytes(rawdoc! { "key": { "rank": 1 }, "name": "rank" });
-            cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+            cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
         }
         for (skip, limit) in [(0, None), (0, Some(1)), (95, Some(110)), (290, Some(50)), (400, None)] {
             let mut sorted = Find { skip, limit, projection: Some(bytes(rawdoc! { "_id": 1 })), ..find(rawdoc! {}) };
@@ -50,9 +50,14 @@ fn sorts_skips_and_limits_agree_with_a_plain_list_with_an_index_or_without() {
 fn explain_names_an_index_that_another_router_has_just_made() {
     let mut cluster = Cluster::with_stock();
     let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
     let plans = cluster.run(1, async |client| {
-        client.begin().await?.explain(STOCK, query(rawdoc! { "count": 0 }), &Default::default(), None, false).await
+        client
+            .begin()
+            .await?
+            .admin()
+            .explain(STOCK, query(rawdoc! { "count": 0 }), &Default::default(), None, false)
+            .await
     });
     assert_eq!(plans.unwrap().iter().filter(|plan| plan.stages.get_document("inputStage").is_ok()).count(), 3);
 }
@@ -126,7 +131,7 @@ fn a_snapshot_session_repeats_its_first_time_in_other_groups() {
     cluster.run(1, async |client| client.write(add(1, 1)).await).unwrap();
     assert_eq!(cluster.run(2, read(1, Some(time))), Ok((vec![1], time)));
 
-    cluster.run(1, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
     assert_eq!(cluster.run(2, read(1, Some(time))).unwrap_err().cause.code, Code::SnapshotUnavailable);
 }
 

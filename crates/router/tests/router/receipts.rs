@@ -55,7 +55,7 @@ fn empty_and_move(cluster: &mut Cluster, site: i32, to: &'static str) {
     cluster.run(0, async move |client| {
         client.write(WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false }).await.unwrap();
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-        client.begin().await.unwrap().move_range(STOCK, range, to).await.unwrap();
+        client.begin().await.unwrap().ddl().move_range(STOCK, range, to).await.unwrap();
     });
 }
 
@@ -82,7 +82,7 @@ fn a_late_copy_does_not_apply_to_the_successor_of_a_dropped_collection() {
         let mut cluster = Cluster::with_sites();
         let sent = Sent::new(&cluster, id(1), stock_site(site));
         let answer = sent.deliver(&mut cluster).unwrap();
-        cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
         assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
         assert!(cluster.counts().is_empty());
     }
@@ -115,7 +115,9 @@ fn a_write_whose_filter_gains_a_target_finds_its_receipt() {
             change,
         );
         assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 5 })).await).unwrap();
+        cluster
+            .run(0, async |client| client.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 5 })).await)
+            .unwrap();
         empty_and_move(&mut cluster, 5, "g0");
         cluster.run(0, async |client| client.write(stock_site(2)).await).unwrap();
         assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, 0);
@@ -210,7 +212,7 @@ fn an_upsert_whose_filter_can_match_nothing_inserts_once() {
     let sent = Sent::new(&cluster, id(1), change);
     let answer = sent.deliver(&mut cluster).unwrap();
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
-    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g0").await).unwrap();
     assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
     assert_eq!(cluster.counts(), [1]);
 }
@@ -278,8 +280,8 @@ fn a_late_copy_applies_neither_after_its_collection_is_renamed_nor_after_another
         let sent = Sent::new(&cluster, id(1), stock_site(site));
         let answer = sent.deliver(&mut cluster).unwrap();
         cluster.run(0, async move |client| {
-            client.begin().await.unwrap().create_collection(OTHER).await.unwrap();
-            client.begin().await.unwrap().rename_collection(from, to, true).await.unwrap();
+            client.begin().await.unwrap().ddl().create_collection(OTHER).await.unwrap();
+            client.begin().await.unwrap().ddl().rename_collection(from, to, true).await.unwrap();
         });
         assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
         assert!(cluster.counts().is_empty());
@@ -295,7 +297,7 @@ fn a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name()
         rename_stock(&mut cluster);
         let view = View::new("other", Vec::new());
         cluster
-            .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
+            .run(0, async |client| client.begin().await?.ddl().define_view(STOCK, view, ViewChange::Create).await)
             .unwrap();
         assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
         let refused = Sent::new(&cluster, id(2), write).deliver(&mut cluster);
@@ -313,7 +315,7 @@ fn a_write_that_found_no_collection_is_not_refused_because_a_view_has_since_take
         silent_at_first.into_iter().for_each(|group| cluster.elect(group));
         let view = View::new("other", Vec::new());
         cluster
-            .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
+            .run(0, async |client| client.begin().await?.ddl().define_view(STOCK, view, ViewChange::Create).await)
             .unwrap();
         silent_later.into_iter().for_each(|group| cluster.lose_primary(group));
         assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
@@ -347,7 +349,7 @@ fn a_copy_sent_after_its_group_fell_idle_is_stopped_by_its_age() {
     let retry = Sent::new(&cluster, id(1), add(1, 1));
     timeouts(&mut cluster, 4);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g2").await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g2").await).unwrap();
     // That router now knows the new owner, so the old one is not asked.
     assert_eq!(cluster.counts(), [0, 1, 0]);
     assert!(retry.deliver_to(&mut cluster, 2).is_err());
@@ -363,7 +365,7 @@ fn a_later_move_to_the_same_group_carries_only_the_sessions_that_are_news_there(
     };
     for site in [3, 4] {
         let middle = bytes(rawdoc! { "site": site });
-        cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().split(STOCK, middle).await).unwrap();
     }
     let mut copies: Vec<_> = (1..=100).map(|session| write(&mut cluster, session, 3)).collect();
     let from_another_group = write(&mut cluster, 200, 1);
@@ -388,8 +390,8 @@ fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
         cluster.requests.clear();
         cluster
             .run(0, async move |client| {
-                client.begin().await?.drop_collection(namespace).await?;
-                client.begin().await?.shard_collection(namespace, bytes(rawdoc! { "_id": "hashed" }), false).await
+                client.begin().await?.ddl().drop_collection(namespace).await?;
+                client.begin().await?.ddl().shard_collection(namespace, bytes(rawdoc! { "_id": "hashed" }), false).await
             })
             .unwrap();
         let adopted = |(_, request): &(_, Request)| {
@@ -408,7 +410,7 @@ fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
 }
 
 fn drop_stock(cluster: &mut Cluster) {
-    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
 }
 
 #[test]
@@ -425,17 +427,19 @@ fn a_refusal_that_depends_on_the_shard_key_is_final_and_contradicts_no_receipt()
     let answer = applied.deliver(&mut cluster).unwrap();
     drop_stock(&mut cluster);
     let key = bytes(rawdoc! { "site": "hashed" });
-    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     assert_eq!(applied.deliver_late(&mut cluster).unwrap(), answer);
 }
 
 /// Whether it was there to be dropped.
 fn stock_exists(cluster: &mut Cluster) -> bool {
-    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().is_some()
+    cluster.run(0, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap().is_some()
 }
 
 fn rename_stock(cluster: &mut Cluster) {
-    cluster.run(0, async |client| client.begin().await?.rename_collection(STOCK, "freight.other", true).await).unwrap();
+    cluster
+        .run(0, async |client| client.begin().await?.ddl().rename_collection(STOCK, "freight.other", true).await)
+        .unwrap();
 }
 
 #[test]
@@ -510,7 +514,7 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_its_range_has_move
         cluster.pass(100);
         for (site, to) in [(1, "g2"), (0, "g2"), (1, "g0")] {
             let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-            cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+            cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
             assert_eq!(sent.deliver(&mut cluster).unwrap(), answer);
         }
         assert_eq!(cluster.counts(), [0, 1, 0]);
@@ -528,7 +532,7 @@ fn a_retry_with_a_fresh_time_is_refused_wherever_its_expired_write_would_now_run
     let replace = |cluster: &mut Cluster| {
         drop_stock(cluster);
         let key = bytes(rawdoc! { "site": "hashed" });
-        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     };
     for change in [move_on as fn(&mut Cluster), replace] {
         let mut cluster = Cluster::with_sites();
@@ -606,7 +610,7 @@ fn a_retry_with_a_fresh_time_does_not_run_again_once_its_name_is_forgotten() {
         cluster.add_group(3);
         // New collections are dealt to the groups in turn.
         for name in (0..others).map(|n| format!("freight.other{n}")).chain([STOCK.to_owned()]) {
-            cluster.run(0, async move |client| client.begin().await?.create_collection(&name).await).unwrap();
+            cluster.run(0, async move |client| client.begin().await?.ddl().create_collection(&name).await).unwrap();
         }
         for error in (0..3).filter_map(|site| send(&mut cluster, site).err()) {
             assert_eq!(error.cause.code, Code::TransactionTooOld);
@@ -617,12 +621,14 @@ fn a_retry_with_a_fresh_time_does_not_run_again_once_its_name_is_forgotten() {
 
 fn define_view(cluster: &mut Cluster) {
     let view = View::new("other", Vec::new());
-    cluster.run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await).unwrap();
+    cluster
+        .run(0, async |client| client.begin().await?.ddl().define_view(STOCK, view, ViewChange::Create).await)
+        .unwrap();
 }
 
 /// Whether a collection had the name.
 fn free_the_name(cluster: &mut Cluster) -> bool {
-    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().is_some()
+    cluster.run(0, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap().is_some()
 }
 
 /// The miss meets a silent group, and then finds a view. Its router goes on, or dies and leaves the answer to another copy.
@@ -716,8 +722,9 @@ fn a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did() {
         [G0, G1, G2].into_iter().for_each(|group| cluster.deliver_again(group, refusal.clone()));
         cluster.pass(10);
         for to in ["g0", "g1", "g2"] {
-            let moved =
-                async move |client: Client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+            let moved = async move |client: Client| {
+                client.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await
+            };
             cluster.run(0, moved).unwrap();
             assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, matched);
         }
@@ -764,7 +771,7 @@ fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_n
     cluster.heal();
     timeouts(&mut cluster, 4);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g1").await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g1").await).unwrap();
     let repeat = Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).map_err(|it| it.cause.code);
     assert_eq!((repeat.err(), cluster.counts()), (Some(Code::TransactionTooOld), vec![1, 0, 0]));
     assert_eq!([first, later].map(|id| cluster.status(1, id)), [Status::Committed, Status::Aborted]);
@@ -772,7 +779,7 @@ fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_n
 
 /// An empty collection under the name, in that group. No move passes receipts on.
 fn create_in(cluster: &mut Cluster, group: GroupId) {
-    let create = async |client: Client| client.begin().await?.create_collection(STOCK).await;
+    let create = async |client: Client| client.begin().await?.ddl().create_collection(STOCK).await;
     let others: Vec<_> = [G0, G1, G2].into_iter().filter(|&it| it != group).collect();
     others.iter().for_each(|&it| cluster.lose_primary(it));
     cluster.run(0, create).unwrap();
@@ -870,7 +877,7 @@ fn an_ordered_batch_that_stopped_at_a_filter_for_no_key_does_not_go_on_in_a_late
         let answer = cluster.run(0, send(true)).unwrap();
         assert!(matches!(answer[..], [Err(_)]), "{answer:?}");
         let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count_1" });
-        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![index]).await).unwrap();
         cluster.lose_primary(silent);
         let late = cluster.start(1, send(false));
         cluster.pass(2000);
@@ -887,19 +894,19 @@ fn a_write_that_was_refused_for_its_databases_quota_never_runs() {
     let ballast = (0..130).map(|number| format!("{database}.ballast{number}"));
     for name in ballast.clone() {
         let options = bytes(rawdoc! { "validator": { "note": "x".repeat(1 << 20) } });
-        cluster.run(0, async move |it| it.begin().await?.create_with_options(&name, options).await).unwrap();
+        cluster.run(0, async move |it| it.begin().await?.ddl().create_with_options(&name, options).await).unwrap();
     }
     let as_tenant = |session| {
         async move |client: Client| {
             let mut operation = client.retryable(id(session)).begin().await?;
-            operation.hold_to_quota();
+            operation.ddl().hold_to_quota();
             Ok::<_, Error>(operation.write(STOCK, vec![stock_site(session as i32)], true).await?.remove(0).result)
         }
     };
     let refusal = cluster.run(0, as_tenant(1)).unwrap();
     assert_eq!(refusal.as_ref().unwrap_err().code, Code::BSONObjectTooLarge);
     for name in ballast.take(10) {
-        cluster.run(0, async move |it| it.begin().await?.drop_collection(&name).await).unwrap();
+        cluster.run(0, async move |it| it.begin().await?.ddl().drop_collection(&name).await).unwrap();
     }
     assert_eq!(cluster.run(1, as_tenant(1)).unwrap(), refusal);
     cluster.run(1, as_tenant(2)).unwrap().unwrap();
@@ -914,7 +921,7 @@ fn a_write_whose_receipt_may_be_lost_is_not_refused_for_a_view() {
     let answer = kept.deliver(&mut cluster);
     lost.deliver(&mut cluster).unwrap();
     cluster.form_again(G2);
-    cluster.run(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await).unwrap();
     free_the_name(&mut cluster);
     define_view(&mut cluster);
     assert_eq!(kept.deliver_late(&mut cluster), answer);
@@ -949,7 +956,7 @@ fn a_number_that_was_only_reached_stops_no_later_write_and_is_published_once() {
         let mut cluster = Cluster::with_stock();
         let move_to = |cluster: &mut Cluster, to: &'static str| {
             let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
-            cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+            cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
         };
         let send = |cluster: &mut Cluster, number| {
             let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
@@ -999,7 +1006,9 @@ fn a_paused_copy_agrees_with_one_that_went_round_a_silent_group() {
             cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
             for to in ["g1", "g2"] {
                 cluster
-                    .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                    .run(0, async move |it| {
+                        it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await
+                    })
                     .unwrap();
                 assert_eq!(sent.deliver_late(&mut cluster), answer, "{story}");
             }
@@ -1062,7 +1071,7 @@ fn a_paused_refusal_for_a_view_yields_to_the_error_of_a_copy_that_found_a_collec
         assert_eq!(cluster.finish(paused).unwrap_err(), error, "in {owner} after {steps} steps");
         for to in ["g0", "g1", "g2"] {
             cluster
-                .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                .run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await)
                 .unwrap();
             assert_eq!(sent.deliver_late(&mut cluster).unwrap_err(), error, "in {owner} after {steps} steps");
         }
@@ -1106,7 +1115,7 @@ fn a_verdict_is_not_taken_for_another_users_session_in_a_removed_group() {
         let owner = cluster.run(0, async move |client| client.worker.owner(&name).await).unwrap();
         let own = TransactionId { session: owner.session(id(1).session), ..id(1) };
         assert_eq!(Sent::new(&cluster, own, add(1, 1)).deliver(&mut cluster).unwrap().matched, 0);
-        let remove = async move |client: Client| client.begin().await?.remove_group(removed).await;
+        let remove = async move |client: Client| client.begin().await?.balancer().remove_group(removed).await;
         let is_removed = |_| {
             cluster.pass(200);
             cluster.run(0, remove).unwrap().state == RemovalState::Completed
@@ -1278,7 +1287,9 @@ fn nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it() {
     for steps in 0..40 {
         let (mut cluster, sent, [answer, _]) = copies_across_a_vouching(G1, steps);
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        cluster
+            .run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await)
+            .unwrap();
         let late = sent.deliver_late(&mut cluster);
         assert!(late == answer || is_unknown(&late), "a late copy disagrees: {answer:?} and then {late:?}");
     }
@@ -1380,7 +1391,7 @@ fn a_paused_miss_is_no_commit_once_another_copy_has_failed_in_a_new_collection()
         assert_eq!(cluster.finish(paused), answer, "{story}");
         for to in ["g0", "g1", "g2"] {
             cluster
-                .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                .run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await)
                 .unwrap();
             assert_eq!(sent.deliver_late(&mut cluster), answer, "{story}");
         }
@@ -1436,7 +1447,7 @@ fn a_copy_with_an_old_route_does_not_take_a_miss_for_its_answer() {
         drop_stock(&mut cluster);
         cluster.run(0, async |client| client.write(insert(rawdoc! { "count": 0 })).await).unwrap();
         let moved =
-            async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, elsewhere).await;
+            async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, elsewhere).await;
         cluster.run(0, moved).unwrap();
         let answer = sent.deliver(&mut cluster);
         drop_stock(&mut cluster);
@@ -1462,11 +1473,11 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_a_drop() {
 fn a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection() {
     let mut cluster = Cluster::new(3);
     cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g2").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g2").await).unwrap();
     cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();
     drop_stock(&mut cluster);
     cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
     let sent = Sent::new(&cluster, id(1), add(1, 1));
     sent.deliver(&mut cluster).unwrap();
     assert_eq!(cluster.status(0, id(1)), Status::Committed);
@@ -1480,7 +1491,8 @@ fn with_old_route() -> Cluster {
     for to in ["g2", "g0"] {
         drop_stock(&mut cluster);
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        let moved =
+            async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await;
         cluster.run(0, moved).unwrap();
         if to == "g2" {
             cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();
@@ -1512,7 +1524,8 @@ fn a_searched_write_whose_status_was_asked_for_is_answered_by_an_old_route() {
         drop_stock(&mut cluster);
         cluster.run(0, async |client| client.write(insert(rawdoc! { "count": 0 })).await).unwrap();
         let (id, to) = (with_home(home, 1), ["g1", "g2", "g0"][home as usize]);
-        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        let moved =
+            async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await;
         cluster.run(0, moved).unwrap();
         let keyless = update(rawdoc! { "count": 0 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
         let sent = Sent::new(&cluster, id, keyless);
@@ -1545,7 +1558,7 @@ fn upset(cluster: &mut Cluster, upset: Upset, group: GroupId) {
         Upset::Silent => cluster.lose_primary(group),
         Upset::Join => cluster.add_group(3),
         Upset::Removal => {
-            let remove = async move |it: Client| it.begin().await?.remove_group(name).await;
+            let remove = async move |it: Client| it.begin().await?.balancer().remove_group(name).await;
             let is_removed = |_: &_| {
                 cluster.pass(100);
                 cluster.run(1, remove).unwrap().state == RemovalState::Completed
@@ -1554,7 +1567,9 @@ fn upset(cluster: &mut Cluster, upset: Upset, group: GroupId) {
         }
         Upset::Loss => {
             cluster.form_again(group);
-            cluster.run(1, async move |it| it.begin().await?.add_group_again(name, vec![name.into()]).await).unwrap();
+            cluster
+                .run(1, async move |it| it.begin().await?.ddl().add_group_again(name, vec![name.into()]).await)
+                .unwrap();
         }
         Upset::Vouching => cluster.vouch_for(group, cluster.store_of(group)),
         Upset::Expiry => timeouts(cluster, 3),
@@ -1679,7 +1694,8 @@ fn a_miss_that_a_group_slept_through_is_repeated_after_a_status_query() {
         free_the_name(&mut cluster);
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
         for to in ["g0", "g1", "g2"] {
-            let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+            let moved =
+                async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await;
             cluster.run(0, moved).unwrap();
             assert_eq!(sent.deliver(&mut cluster), Ok(answer.clone()));
         }
@@ -1742,7 +1758,8 @@ fn a_miss_that_a_later_write_has_passed_never_runs() {
         };
         check(&mut cluster);
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        let moved =
+            async move |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, to).await;
         cluster.run(0, moved).unwrap();
         check(&mut cluster);
         assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![1], Status::Committed));
@@ -1775,12 +1792,12 @@ fn a_write_to_a_dropped_collection_keeps_its_answer_while_its_group_closes() {
     let keeps_its_answer = |delay| {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-        let moved = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+        let moved = async |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await;
         cluster.run(0, moved).unwrap();
         let sent = Sent::new(&cluster, id(1), add(1, 1));
         assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 1);
         free_the_name(&mut cluster);
-        let remove = async |client: Client| client.begin().await?.remove_group("g1").await;
+        let remove = async |client: Client| client.begin().await?.balancer().remove_group("g1").await;
         cluster.run(0, remove).unwrap();
         cluster.pass(delay);
         while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
@@ -1803,7 +1820,7 @@ fn is_answered_during_removal(
     sent: &Sent,
     answer: std::result::Result<u64, Code>,
 ) -> bool {
-    let remove = async move |client: Client| client.begin().await?.remove_group(group).await;
+    let remove = async move |client: Client| client.begin().await?.balancer().remove_group(group).await;
     cluster.run(0, remove).unwrap();
     cluster.pass(delay);
     while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
@@ -1841,7 +1858,7 @@ fn a_passed_write_to_a_dropped_collection_is_not_told_that_it_missed_while_its_g
     assert_rests_on_closing_holder(|delay| {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
         cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
-        let moved = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+        let moved = async |it: Client| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await;
         cluster.run(0, moved).unwrap();
         let sent = Sent::new(&cluster, id(1), add(1, 1));
         assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 1);

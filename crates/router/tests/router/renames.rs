@@ -25,8 +25,8 @@ enum Renamer {
 /// `A` holds what `STOCK` does, with each count at 100. Every router has both routes.
 fn with_two(cluster: Cluster) -> Cluster {
     let mut cluster = cluster.split_by_site();
-    cluster.run(0, async |it| it.begin().await?.create_collection(A).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(A, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().create_collection(A).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(A, RangeChoice::Everything, "g0").await).unwrap();
     for (name, count) in [(STOCK, 0), (A, 100)] {
         for site in 0..3 {
             let document = insert(rawdoc! { "_id": site, "site": site, "count": count });
@@ -81,7 +81,8 @@ fn a_group_that_fails_at_any_step_holds_up_no_other() {
         let ([before, after], mut seen) = (before_and_after(names), Vec::new());
         for steps in 0.. {
             let mut cluster = with_two(Cluster::new(3));
-            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            let renaming =
+                cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
             cluster.requests.clear();
             // Nothing may rest on a group's hearing that a replaced collection has gone.
             cluster.lose(lose_drops);
@@ -133,7 +134,7 @@ fn a_router_that_is_paused_twice_cannot_decide_a_rename_that_was_called_off() {
         // The first router leaves its rename for the last to go on with.
         for (first, second) in (0..25).flat_map(|first| (0..12).map(move |second| (first, second))) {
             let mut cluster = with_two(Cluster::new(3));
-            cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
             cluster.pass(first);
             cluster.kill_router(0);
             let helping = cluster.start(2, async move |it| count_at(&it, from, 0).await);
@@ -142,7 +143,7 @@ fn a_router_that_is_paused_twice_cannot_decide_a_rename_that_was_called_off() {
             cluster.lose_primary(G2);
             served(&mut cluster, async move |it| (count_at(&it, to, 1).await, count_at(&it, from, 1).await));
             // A rename that has stopped nobody yet may still happen.
-            served(&mut cluster, async |it| it.begin().await?.list_collections(None).await).unwrap();
+            served(&mut cluster, async |it| it.begin().await?.ddl().list_collections(None).await).unwrap();
             let during = counts(&mut cluster, 1, names, 1);
             assert!([before, after].contains(&during), "{during:?}");
             cluster.elect(G2);
@@ -164,7 +165,8 @@ fn a_retry_applies_once_wherever_its_group_fails_in_a_rename() {
                 assert_eq!(cluster.run(router, async move |it| write(&it.retryable(id(1)), to, add(2, 1)).await), 1);
             };
             send(&mut cluster, 0);
-            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            let renaming =
+                cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
             cluster.pass(steps);
             cluster.lose_primary(failing);
             cluster.pass(2000);
@@ -180,8 +182,8 @@ fn a_retry_applies_once_wherever_its_group_fails_in_a_rename() {
 #[test]
 fn a_transaction_that_is_stranded_in_the_target_holds_up_only_the_rename() {
     let mut cluster = with_two(Cluster::new(3));
-    cluster.run(0, async |it| it.begin().await?.create_collection(B).await).unwrap();
-    cluster.run(0, async |it| it.begin().await?.move_range(B, RangeChoice::Everything, "g0").await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().create_collection(B).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().move_range(B, RangeChoice::Everything, "g0").await).unwrap();
     cluster.run(2, async |client| {
         let mut operation = client.in_transaction(id(1)).begin().await.unwrap();
         for name in [A, STOCK] {
@@ -196,7 +198,7 @@ fn a_transaction_that_is_stranded_in_the_target_holds_up_only_the_rename() {
     cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared > 0).count() == 2);
     cluster.lose_primary(G2);
     cluster.heal();
-    let renaming = cluster.start(0, async |it| it.begin().await?.rename_collection(B, A, true).await);
+    let renaming = cluster.start(0, async |it| it.begin().await?.ddl().rename_collection(B, A, true).await);
     cluster.pass(100);
     for _ in 0..2 {
         assert_eq!(served(&mut cluster, async |it| count_at(&it, A, 1).await), Some(100));
@@ -214,7 +216,7 @@ fn a_group_that_misses_the_end_of_a_rename_lets_the_replaced_collection_go() {
     let definitions = |cluster: &Cluster| cluster.rows(G0, Table::Records, b"c");
     let held = definitions(&cluster);
     cluster.lose(lose_drops);
-    cluster.run(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.ddl().rename_collection(STOCK, A, true).await).unwrap();
     cluster.restart_router(1);
     assert_eq!(definitions(&cluster), held);
     cluster.heal();
@@ -233,7 +235,7 @@ fn and_can_be_removed_although_the_catalog_has_been_vouched_for() {
             vouch(&mut cluster);
         }
         cluster.lose(lose_drops);
-        cluster.run(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await).unwrap();
+        cluster.run(1, async |it| it.begin().await?.ddl().rename_collection(STOCK, A, true).await).unwrap();
         (0..3).for_each(|router| cluster.restart_router(router));
         if !is_vouched_first {
             vouch(&mut cluster);
@@ -241,7 +243,7 @@ fn and_can_be_removed_although_the_catalog_has_been_vouched_for() {
         cluster.heal();
         let is_removed = (0..100).any(|_| {
             cluster.pass(1000);
-            cluster.run(1, async |it| it.begin().await?.remove_group("g0").await).unwrap().state
+            cluster.run(1, async |it| it.begin().await?.balancer().remove_group("g0").await).unwrap().state
                 == RemovalState::Completed
         });
         assert!(is_removed);
@@ -257,7 +259,7 @@ fn a_vouched_catalog_that_has_forgotten_a_suspended_collection_does_not_drop_it(
         let mut cluster = with_two(cluster);
         cluster.pass(5000);
         let definitions = cluster.rows(G2, Table::Records, b"c");
-        cluster.start(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await);
+        cluster.start(1, async |it| it.begin().await?.ddl().rename_collection(STOCK, A, true).await);
         cluster.pass(steps);
         cluster.kill_router(1);
         cluster.vouch_for(GroupId::CATALOG, old);
@@ -275,7 +277,7 @@ fn a_note_drops_no_collection_that_is_made_after_a_vouching() {
         let old = cluster.store_of(GroupId::CATALOG);
         let mut cluster = with_two(cluster);
         cluster.lose(lose_drops);
-        cluster.start(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await);
+        cluster.start(1, async |it| it.begin().await?.ddl().rename_collection(STOCK, A, true).await);
         cluster.pass(steps);
         cluster.paused = Some(1);
         cluster.vouch_for(GroupId::CATALOG, if forgets { old } else { cluster.store_of(GroupId::CATALOG) });
@@ -293,7 +295,7 @@ fn a_note_drops_no_collection_that_is_made_after_a_vouching() {
         });
         for (from, to) in [("freight.new_c", "freight.later_c"), ("freight.new_d", "freight.later_d")] {
             cluster.run(2, async move |it| write(&it, from, insert(rawdoc! { "site": 0 })).await);
-            cluster.run(2, async move |it| it.begin().await?.rename_collection(from, to, false).await).unwrap();
+            cluster.run(2, async move |it| it.begin().await?.ddl().rename_collection(from, to, false).await).unwrap();
         }
         cluster.vouch_for(GroupId::CATALOG, noted);
         cluster.pass(1000);
@@ -316,7 +318,7 @@ fn the_balancer_never_takes_a_suspended_collection_for_dropped() {
     let mut cluster = with_two(Cluster::with_balancer(3, Some(Duration::from_millis(10))));
     for number in 0..200 {
         cluster
-            .run(1, async move |it| it.begin().await?.create_collection(&format!("freight.n{number}")).await)
+            .run(1, async move |it| it.begin().await?.ddl().create_collection(&format!("freight.n{number}")).await)
             .unwrap();
     }
     cluster.lose(|_, request| match request {
@@ -334,7 +336,9 @@ fn the_balancer_never_takes_a_suspended_collection_for_dropped() {
         if round % 5 == 0 {
             cluster.elect(GroupId::CATALOG);
         }
-        cluster.run(1, async move |it| it.begin().await?.rename_collection(names.0, names.1, false).await).unwrap();
+        cluster
+            .run(1, async move |it| it.begin().await?.ddl().rename_collection(names.0, names.1, false).await)
+            .unwrap();
         cluster.paused = None;
         names = (names.1, names.0);
     }
@@ -348,10 +352,11 @@ fn a_backup_at_any_step_has_both_collections_as_they_were_at_its_time() {
     for names @ (from, to) in RENAMES {
         for (steps, is_called_off) in (0..40).flat_map(|steps| [(steps, false), (steps, true)]) {
             let mut cluster = with_two(Cluster::new(3));
-            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            let renaming =
+                cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
             cluster.pass(steps);
             cluster.paused = Some(0);
-            let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+            let at = Some(cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap());
             if is_called_off {
                 cluster.lose_primary(G2);
             }
@@ -368,14 +373,19 @@ fn a_backup_at_any_step_has_both_collections_as_they_were_at_its_time() {
             let backed_up = cluster.run(1, async move |it| {
                 let reader = it.in_mode(id(1).session, Mode::Snapshot { at });
                 let mut counts = [None, None];
-                for collection in reader.begin().await.unwrap().list_snapshot().await.unwrap().collections {
+                for collection in reader.begin().await.unwrap().admin().list_snapshot().await.unwrap().collections {
                     let Some(place) = [from, to].iter().position(|name| *name == collection.namespace) else {
                         continue;
                     };
                     let mut found = Vec::new();
                     for group in ["g0", "g1", "g2"] {
-                        let page =
-                            reader.begin().await.unwrap().read_snapshot(&collection.namespace, group, None).await;
+                        let page = reader
+                            .begin()
+                            .await
+                            .unwrap()
+                            .admin()
+                            .read_snapshot(&collection.namespace, group, None)
+                            .await;
                         found.extend(numbers(&page.unwrap().documents, "count"));
                     }
                     assert_eq!(found, [found[0]; 3]);
@@ -398,7 +408,8 @@ fn a_disk_that_fills_at_any_step_leaves_a_rename_whole_or_undone() {
         for (full, steps) in [G0, G2, GroupId::CATALOG].into_iter().flat_map(|it| (0..35).map(move |steps| (it, steps)))
         {
             let mut cluster = with_two(Cluster::new(3));
-            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            let renaming =
+                cluster.start(0, async move |it| it.begin().await?.ddl().rename_collection(from, to, true).await);
             cluster.pass(steps);
             cluster.set_disk_full(full, true);
             let outcome = cluster.finish(renaming);
@@ -425,5 +436,5 @@ fn misses_under_the_new_name_do_not_starve_a_rename_while_another_group_is_down(
         cluster.pass(130);
     }
     cluster.pass(2000);
-    served(&mut cluster, async |it| it.begin().await?.rename_collection(A, B, false).await).unwrap();
+    served(&mut cluster, async |it| it.begin().await?.ddl().rename_collection(A, B, false).await).unwrap();
 }

@@ -27,8 +27,8 @@ fn unfinalised() -> Cluster {
         rawdoc! { "key": { "bay": -1 }, "name": "near", "partialFilterExpression": near },
     ];
     on(&mut cluster, 2, async |it| {
-        it.create_with_options(SCANS, bytes(rawdoc! { "capped": true, "size": 1 << 20 })).await?;
-        it.create_indexes(SCANS, indexes.map(bytes).into()).await
+        it.ddl().create_with_options(SCANS, bytes(rawdoc! { "capped": true, "size": 1 << 20 })).await?;
+        it.ddl().create_indexes(SCANS, indexes.map(bytes).into()).await
     })
     .unwrap();
     [scan(3, 0), scan(1, 9), scan(2, 0)].into_iter().for_each(|scan| put(&mut cluster, 2, SCANS, scan).unwrap());
@@ -36,7 +36,7 @@ fn unfinalised() -> Cluster {
 }
 
 async fn finalize(operation: &mut Operation) -> Result<bool> {
-    operation.finalize_upgrade(NEWEST_FORMAT.into()).await
+    operation.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await
 }
 
 fn hinted(cluster: &mut Cluster, index: &str) -> Vec<i32> {
@@ -47,7 +47,7 @@ fn hinted(cluster: &mut Cluster, index: &str) -> Vec<i32> {
 }
 
 fn index_names(cluster: &mut Cluster) -> Vec<String> {
-    let listed = on(cluster, 2, async |it| it.describe_collection(SCANS).await).unwrap().unwrap();
+    let listed = on(cluster, 2, async |it| it.ddl().describe_collection(SCANS).await).unwrap().unwrap();
     listed.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap().to_owned()).collect()
 }
 
@@ -62,7 +62,7 @@ fn write_and_finalize(cluster: &mut Cluster) {
 fn assert_renewed(cluster: &mut Cluster) {
     assert_eq!(index_names(cluster), ["_id_", "bay", "near"]);
     assert_eq!((hinted(cluster, "bay"), hinted(cluster, "near")), (vec![3, 1, 2, 0], vec![3, 2, 0]));
-    assert_eq!(on(cluster, 2, async |it| it.validate(SCANS, false).await).unwrap().unwrap().errors, [""; 0]);
+    assert_eq!(on(cluster, 2, async |it| it.admin().validate(SCANS, false).await).unwrap().unwrap().errors, [""; 0]);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_paused_router_undoes_nothing_of_anothers_renewal() {
 #[test]
 fn an_index_that_is_dropped_meanwhile_leaves_no_successor() {
     let drop_one = |cluster: &mut Cluster| {
-        on(cluster, 2, async |it| it.drop_indexes(SCANS, IndexChoice::Names(vec!["near".into()])).await).unwrap();
+        on(cluster, 2, async |it| it.ddl().drop_indexes(SCANS, IndexChoice::Names(vec!["near".into()])).await).unwrap();
     };
     pause_at_every_step(unfinalised, finalize, drop_one, |cluster, outcome, ()| {
         assert!(outcome.is_ok(), "{outcome:?}");

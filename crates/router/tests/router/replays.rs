@@ -79,7 +79,7 @@ fn sessions_that_do_not_fit_in_memory_need_no_catalog_and_a_broken_disk_forgets_
     };
 
     disk.is_broken.store(true, SeqCst);
-    cluster.run(1, async |client| client.begin().await?.restore_outcomes(outcomes).await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.admin().restore_outcomes(outcomes).await).unwrap();
     cluster.pass(2000);
     assert!((0..1200).step_by(2).all(|place| may_be_restored(&mut cluster, place, 2)));
 
@@ -101,7 +101,7 @@ fn sessions_that_do_not_fit_in_memory_need_no_catalog_and_a_broken_disk_forgets_
 fn a_restored_cluster_refuses_replays_and_needs_no_catalog_for_other_writes() {
     let session = id(1).session;
     let mut cluster = Cluster::with_stock();
-    cluster.run(1, async |client| client.begin().await?.restore_outcomes(outcomes()).await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.admin().restore_outcomes(outcomes()).await).unwrap();
     cluster.pass(2000);
     let write = |cluster: &mut Cluster, id| cluster.run(0, async move |it| it.retryable(id).write(add(1, 1)).await);
     let replay = write(&mut cluster, TransactionId { session, number: 2 });
@@ -126,10 +126,11 @@ fn a_groups_copy_of_a_restored_route_lets_no_replay_through_wherever_the_catalog
                 .run(1, async |client| {
                     let document = insert(rawdoc! { "site": 1, "_id": 1, "count": 50 });
                     client.begin().await?.write(PART, vec![document], true).await?;
-                    client.begin().await?.restore_outcomes(outcomes()).await
+                    client.begin().await?.admin().restore_outcomes(outcomes()).await
                 })
                 .unwrap();
-            let rename = cluster.start(1, async |it| it.begin().await?.rename_collection(PART, STOCK, true).await);
+            let rename =
+                cluster.start(1, async |it| it.begin().await?.ddl().rename_collection(PART, STOCK, true).await);
             cluster.pass(steps);
             let is_last = rename.is_done();
             cluster.lose_primary(GroupId::CATALOG);
@@ -169,8 +170,8 @@ fn a_user_whom_format_20_had_dropped_replays_nothing_whenever_the_router_hears_o
         cluster.paused = Some(0);
         let restore = async |it: Client| {
             it.begin().await?.write("staging.part", vec![insert(rawdoc! { "site": 1, "_id": 1 })], true).await?;
-            it.begin().await?.restore_outcomes(outcomes).await?;
-            it.begin().await?.rename_collection("staging.part", STOCK, true).await
+            it.begin().await?.admin().restore_outcomes(outcomes).await?;
+            it.begin().await?.ddl().rename_collection("staging.part", STOCK, true).await
         };
         cluster.run(1, restore).unwrap();
         cluster.paused = None;

@@ -15,7 +15,7 @@ fn run(cluster: &mut Cluster, router: usize, id: TransactionId, writes: Vec<Writ
 
 fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+    cluster.start(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await)
 }
 
 fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
@@ -71,8 +71,8 @@ fn a_move_brings_what_its_collection_needs_though_the_move_beside_it_never_ends(
     const OTHER: &str = "freight.other";
     let mut cluster = Cluster::with_stock();
     cluster.run(0, async |client| {
-        client.begin().await.unwrap().create_collection(OTHER).await.unwrap();
-        client.begin().await.unwrap().move_range(OTHER, RangeChoice::Everything, "g0").await.unwrap();
+        client.begin().await.unwrap().ddl().create_collection(OTHER).await.unwrap();
+        client.begin().await.unwrap().ddl().move_range(OTHER, RangeChoice::Everything, "g0").await.unwrap();
     });
     run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
     cluster.run(0, async |client| client.retryable(id(2)).write(add(0, 10)).await).unwrap();
@@ -89,7 +89,8 @@ fn a_move_brings_what_its_collection_needs_though_the_move_beside_it_never_ends(
         },
         _ => Lose::Nothing,
     });
-    let beside = cluster.start(0, async |it| it.begin().await?.move_range(OTHER, RangeChoice::Everything, "g1").await);
+    let beside =
+        cluster.start(0, async |it| it.begin().await?.ddl().move_range(OTHER, RangeChoice::Everything, "g1").await);
     cluster.pass(100);
     move_site(&mut cluster, 0, "g1");
     assert!(!beside.is_done());
@@ -104,7 +105,7 @@ fn a_committed_id_does_not_apply_to_the_successor_of_a_dropped_collection() {
         let mut cluster = Cluster::with_sites();
         let writes = || vec![insert(rawdoc! { "site": site, "count": 1 })];
         run(&mut cluster, 0, id(1), writes()).unwrap();
-        cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |client| client.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
         assert_eq!(run(&mut cluster, 1, id(1), writes()), USED);
     }
 }

@@ -81,11 +81,14 @@ fn a_group_that_answers_late_does_not_have_the_others_read_again() {
 async fn redefine(client: Client, sites: Option<i32>, is_dropped_first: bool) -> Result<()> {
     let mut operation = client.begin().await?;
     if is_dropped_first {
-        operation.drop_collection(RATES).await?;
+        operation.ddl().drop_collection(RATES).await?;
     }
     let Some(sites) = sites else { return operation.write(RATES, vec![insert(rawdoc! {})], true).await.map(drop) };
     let view = View::new("stock", vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })]);
-    operation.define_view(RATES, view, if is_dropped_first { ViewChange::Create } else { ViewChange::Replace }).await
+    operation
+        .ddl()
+        .define_view(RATES, view, if is_dropped_first { ViewChange::Create } else { ViewChange::Replace })
+        .await
 }
 
 /// What `RATES` is before and after, and whether it is dropped between.
@@ -132,8 +135,8 @@ async fn switch_source(client: Client, from: &str, to: &str) -> Result<()> {
     let mut operation = client.begin().await?;
     operation.write(&format!("freight.{to}"), vec![insert(rawdoc! {})], true).await?;
     let change = if from.is_empty() { ViewChange::Create } else { ViewChange::Replace };
-    operation.define_view(RATES, View::new(to, Vec::new()), change).await?;
-    operation.drop_collection(&format!("freight.{from}")).await.map(drop)
+    operation.ddl().define_view(RATES, View::new(to, Vec::new()), change).await?;
+    operation.ddl().drop_collection(&format!("freight.{from}")).await.map(drop)
 }
 
 #[test]
@@ -178,7 +181,9 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
         for steps in 0.. {
             let mut cluster = with_rates(before);
             let view = View::new("rates", Vec::new());
-            cluster.run(0, async |it| it.begin().await?.define_view(ON_RATES, view, ViewChange::Create).await).unwrap();
+            cluster
+                .run(0, async |it| it.begin().await?.ddl().define_view(ON_RATES, view, ViewChange::Create).await)
+                .unwrap();
             cluster.paused = Some(0);
             let change = cluster.start(1, async move |client| redefine(client, after, drops).await);
             cluster.pass(steps);
@@ -210,12 +215,12 @@ fn a_backup_lacks_no_collection_that_was_still_in_use_after_its_time() {
         Request::Definition(DefinitionRequest::Install(install)) if install.collection.dropped => Lose::Request,
         _ => Lose::Nothing,
     });
-    let dropping = cluster.start(1, async |client| client.begin().await?.drop_collection(STOCK).await);
+    let dropping = cluster.start(1, async |client| client.begin().await?.ddl().drop_collection(STOCK).await);
     cluster.pass(20);
     let backup = cluster.start(0, async |client| {
-        let time = client.begin().await.unwrap().hold_snapshot().await.unwrap();
+        let time = client.begin().await.unwrap().admin().hold_snapshot().await.unwrap();
         let mut snapshot = client.in_mode(id(1).session, Mode::Snapshot { at: Some(time) }).begin().await.unwrap();
-        (time, snapshot.list_snapshot().await.unwrap().collections.len())
+        (time, snapshot.admin().list_snapshot().await.unwrap().collections.len())
     });
     cluster.pass(50);
     assert_eq!(cluster.run(2, async |client| client.write(add(2, 1)).await).unwrap().matched, 1);
@@ -228,8 +233,9 @@ fn a_backup_lacks_no_collection_that_was_still_in_use_after_its_time() {
 
 fn start_backup(cluster: &mut Cluster) -> Pending<Result<Vec<String>>> {
     cluster.start(0, async |client| {
-        let at = Some(client.begin().await?.hold_snapshot().await?);
-        let listing = client.in_mode(id(1).session, Mode::Snapshot { at }).begin().await?.list_snapshot().await?;
+        let at = Some(client.begin().await?.admin().hold_snapshot().await?);
+        let listing =
+            client.in_mode(id(1).session, Mode::Snapshot { at }).begin().await?.admin().list_snapshot().await?;
         Ok(listing.collections.into_iter().map(|collection| collection.namespace).collect())
     })
 }
@@ -240,12 +246,12 @@ fn a_backup_fails_sooner_than_take_a_time_amid_a_drop() {
     let mut cluster = Cluster::new(1);
     let names = Vec::from_iter((0..250).map(|number| format!("freight.n{number}")));
     for name in names.clone() {
-        cluster.run(1, async move |client| client.begin().await?.create_collection(&name).await).unwrap();
+        cluster.run(1, async move |client| client.begin().await?.ddl().create_collection(&name).await).unwrap();
     }
     cluster.lags.insert(G0, Duration::from_millis(80));
     let mut backup = None;
     for name in names {
-        cluster.start(1, async move |client| client.begin().await?.drop_collection(&name).await);
+        cluster.start(1, async move |client| client.begin().await?.ddl().drop_collection(&name).await);
         cluster.pass(100);
         backup.get_or_insert_with(|| start_backup(&mut cluster));
     }
@@ -258,7 +264,7 @@ fn a_backup_fails_sooner_than_take_a_time_amid_a_drop() {
 fn a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection() {
     for is_replaced in [false, true] {
         let mut cluster = Cluster::with_stock();
-        cluster.run(1, async |client| client.begin().await?.create_collection("freight.other").await).unwrap();
+        cluster.run(1, async |client| client.begin().await?.ddl().create_collection("freight.other").await).unwrap();
         let token = cluster.run(2, async |client| {
             let mut operation = client.in_transaction(id(2)).begin().await.unwrap();
             operation.write("freight.new", vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
@@ -269,8 +275,8 @@ fn a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection() {
             _ => Lose::Nothing,
         });
         cluster.start(1, async move |client| match is_replaced {
-            true => client.begin().await?.rename_collection(STOCK, "freight.other", true).await,
-            false => client.begin().await?.drop_collection(STOCK).await.map(drop),
+            true => client.begin().await?.ddl().rename_collection(STOCK, "freight.other", true).await,
+            false => client.begin().await?.ddl().drop_collection(STOCK).await.map(drop),
         });
         cluster.pass(50);
         cluster.kill_router(1);

@@ -16,7 +16,10 @@ use crate::cluster::{Cluster, Lose};
 use crate::vouching::forgetting;
 
 async fn create_index(operation: &mut Operation) -> Result<IndexesCreated> {
-    operation.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "seal": 1 }, "name": "seal", "unique": true })]).await
+    operation
+        .ddl()
+        .create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "seal": 1 }, "name": "seal", "unique": true })])
+        .await
 }
 
 fn with_index() -> Cluster {
@@ -39,7 +42,7 @@ fn hold_writes_to(cluster: &mut Cluster, held: u32) {
 
 fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    on(cluster, 2, async move |it| it.move_range(STOCK, range, to).await).unwrap();
+    on(cluster, 2, async move |it| it.ddl().move_range(STOCK, range, to).await).unwrap();
 }
 
 fn count(cluster: &mut Cluster, seal: i32) -> usize {
@@ -199,11 +202,13 @@ fn every_value_stays_held_once_its_index_shard_has_been_removed() {
         outcomes.iter().filter(|it| it.result.as_ref().is_err_and(|cause| cause.code == Code::DuplicateKey)).count()
     };
     assert_eq!(refusals(&mut cluster, 0), 0);
-    while on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap().state != RemovalState::Completed {
+    while on(&mut cluster, 1, async |it| it.balancer().remove_group("g1").await).unwrap().state
+        != RemovalState::Completed
+    {
         cluster.pass(50);
     }
     let owners =
-        on(&mut cluster, 1, async |it| it.locate(STOCK, &[0, 2].map(|it| bytes(rawdoc! { "site": it }))).await);
+        on(&mut cluster, 1, async |it| it.ddl().locate(STOCK, &[0, 2].map(|it| bytes(rawdoc! { "site": it }))).await);
     assert_eq!(owners.unwrap(), ["g0", "g2"]);
     assert_eq!(refusals(&mut cluster, 2), 1500);
 }
@@ -215,14 +220,14 @@ fn no_index_spans_groups_until_an_upgrade_is_finalised() {
     cluster.add_group(0);
     cluster.members_format = NEWEST_FORMAT;
     let shard = |cluster: &mut Cluster, namespace: &'static str| {
-        on(cluster, 0, async move |it| it.shard_collection(namespace, bytes(rawdoc! { "site": 1 }), false).await)
+        on(cluster, 0, async move |it| it.ddl().shard_collection(namespace, bytes(rawdoc! { "site": 1 }), false).await)
     };
     on(&mut cluster, 0, create_index).unwrap();
     assert_eq!(shard(&mut cluster, STOCK), Err(Code::CannotCreateIndex));
-    on(&mut cluster, 0, async |it| it.drop_indexes(STOCK, IndexChoice::All).await).unwrap();
+    on(&mut cluster, 0, async |it| it.ddl().drop_indexes(STOCK, IndexChoice::All).await).unwrap();
     shard(&mut cluster, STOCK).unwrap();
     assert_eq!(on(&mut cluster, 0, create_index).map(drop), Err(Code::CannotCreateIndex));
-    assert_eq!(on(&mut cluster, 0, async |it| it.finalize_upgrade(NEWEST_FORMAT.into()).await), Ok(true));
+    assert_eq!(on(&mut cluster, 0, async |it| it.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await), Ok(true));
     on(&mut cluster, 0, create_index).unwrap();
 }
 
@@ -234,8 +239,9 @@ fn a_duplicate_that_a_vouched_disk_brings_back_is_reported_and_misleads_no_query
         let write = WriteOp::Delete { query: query(rawdoc! { "site": 0, "seal": 7 }), multi: false, image: false };
         assert_eq!(cluster.run(0, async |client| client.write(write).await).unwrap().matched, 1);
     };
-    let errors =
-        |cluster: &mut Cluster| on(cluster, 1, async |it| it.validate(STOCK, false).await).unwrap().unwrap().errors;
+    let errors = |cluster: &mut Cluster| {
+        on(cluster, 1, async |it| it.admin().validate(STOCK, false).await).unwrap().unwrap().errors
+    };
     forgetting(&mut cluster, GroupId(0), |cluster| {
         remove(cluster);
         put(cluster, 0, STOCK, sealed(1, 7)).unwrap();

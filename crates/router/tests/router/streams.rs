@@ -70,7 +70,7 @@ impl Cluster {
     }
 
     pub(crate) fn remove_wholly(&mut self, name: &'static str) {
-        let remove = async move |client: Client| client.begin().await?.remove_group(name).await;
+        let remove = async move |client: Client| client.begin().await?.balancer().remove_group(name).await;
         while self.run(0, remove).unwrap().state != RemovalState::Completed {
             self.pass(500);
         }
@@ -144,8 +144,8 @@ fn a_half_decided_transaction_comes_whole_before_a_drop_or_a_rename() {
         let opening = cluster.open_stream();
         cluster.half_decide();
         let change = cluster.start(1, async move |client| match last {
-            "drop stock" => client.begin().await?.drop_collection(STOCK).await.map(drop),
-            _ => client.begin().await?.rename_collection(STOCK, "freight.goods", false).await,
+            "drop stock" => client.begin().await?.ddl().drop_collection(STOCK).await.map(drop),
+            _ => client.begin().await?.ddl().rename_collection(STOCK, "freight.goods", false).await,
         });
         cluster.pass(100);
         cluster.elect(G1);
@@ -202,7 +202,7 @@ fn a_write_that_survives_the_drop_of_its_database_follows_it() {
         client.begin().await?.write("freight.new", vec![insert(rawdoc! { "_id": 1 })], true).await
     });
     cluster.pass(50);
-    let dropping = cluster.start(1, async |client| client.begin().await?.drop_database("freight").await);
+    let dropping = cluster.start(1, async |client| client.begin().await?.ddl().drop_database("freight").await);
     cluster.pass(50);
     cluster.lose(move |_, request| hold(ends_drop(request)));
     cluster.elect(GroupId::CATALOG);
@@ -235,7 +235,9 @@ fn a_write_follows_its_collections_rename_though_the_catalogs_clock_is_far_ahead
     let opening = cluster.open_stream();
     cluster.set_clock_ahead(GroupId::CATALOG, Duration::from_secs(600));
     for (from, to) in [(STOCK, "freight.goods"), ("freight.goods", STOCK)] {
-        cluster.run(0, async move |client| client.begin().await?.rename_collection(from, to, false).await).unwrap();
+        cluster
+            .run(0, async move |client| client.begin().await?.ddl().rename_collection(from, to, false).await)
+            .unwrap();
     }
     cluster.add_one(1);
     assert_eq!(
@@ -275,7 +277,7 @@ fn a_stream_that_is_opening_while_a_loss_is_accepted_does_not_hide_the_loss() {
     cluster.add_one(1);
     cluster.form_again(G1);
     let meanwhile = cluster.start(0, start("freight", StreamStart::Now));
-    cluster.run(0, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await).unwrap();
     _ = cluster.finish(meanwhile);
     cluster.assert_history_lost(&opening);
 }
@@ -290,7 +292,7 @@ fn nor_does_one_that_has_been_opening_since_the_group_joined() {
         Request::Changes(_) if group == G3 => Lose::Request,
         _ => Lose::Nothing,
     });
-    let joining = cluster.start(0, async |client| client.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    let joining = cluster.start(0, async |client| client.begin().await?.ddl().add_group("g3", vec!["g3".into()]).await);
     cluster.pass(100);
     let meanwhile = cluster.start(2, start("freight", StreamStart::Now));
     cluster.pass(100);
@@ -298,7 +300,7 @@ fn nor_does_one_that_has_been_opening_since_the_group_joined() {
     cluster.heal();
     cluster.finish(joining).unwrap();
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+    cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, "g3").await).unwrap();
     cluster.add_one(1);
 
     // The paused router's request is the first of its kind that the successor gets.
@@ -307,10 +309,11 @@ fn nor_does_one_that_has_been_opening_since_the_group_joined() {
         Request::Changes(ChangesRequest::DescribeChanges(_)) if group == GroupId::CATALOG => Lose::Request,
         _ => Lose::Nothing,
     });
-    let again = cluster.start(0, async |client| client.begin().await?.add_group_again("g3", vec!["g3".into()]).await);
+    let again =
+        cluster.start(0, async |client| client.begin().await?.ddl().add_group_again("g3", vec!["g3".into()]).await);
     cluster.pass(500);
     cluster.paused = None;
-    cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap();
+    cluster.run(2, async |client| client.begin().await?.ddl().list_groups().await).unwrap();
     cluster.finish(meanwhile).unwrap();
     cluster.heal();
     cluster.finish(again).unwrap();
@@ -343,7 +346,7 @@ fn a_lost_groups_history_is_an_error_for_open_and_resumed_streams() {
     let batch = open.clone();
     cluster.run(2, async |client| drain(client, batch).await).unwrap();
     cluster.form_again(G1);
-    cluster.run(0, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().add_group_again("g1", vec!["g1".into()]).await).unwrap();
     cluster.assert_history_lost(&opening);
     let ended = cluster.run(2, async |client| drain(client, open).await);
     assert_eq!(ended.unwrap_err().cause.code, Code::ChangeStreamHistoryLost);
@@ -494,7 +497,7 @@ fn a_group_that_comes_and_goes_between_two_listings_is_not_passed_over() {
     cluster.drop_link(2, GroupId::CATALOG);
     cluster.add_group(3);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+    cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, "g3").await).unwrap();
     write(&mut cluster, 1);
     // The router reads the catalog's changes past that write, and is cut off again before it has listed the groups.
     cluster.lose(|group, request| match request {
@@ -586,11 +589,11 @@ fn hold_for(cluster: &mut Cluster, consumer: &'static str) -> Result<ResumeToken
 /// Leaves 600 KiB of history in the group, and no document.
 fn make_history_in(cluster: &mut Cluster, group: &'static str) {
     let fill = async move |client: Client| {
-        client.begin().await?.create_collection(STOCK).await?;
-        client.begin().await?.move_range(STOCK, RangeChoice::Everything, group).await?;
+        client.begin().await?.ddl().create_collection(STOCK).await?;
+        client.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, group).await?;
         let scans = (0..30).map(|id| insert(rawdoc! { "_id": id, "image": "x".repeat(20 << 10) }));
         client.begin().await?.write(STOCK, scans.collect(), true).await?;
-        client.begin().await?.drop_collection(STOCK).await
+        client.begin().await?.ddl().drop_collection(STOCK).await
     };
     cluster.run(1, fill).unwrap();
 }
@@ -616,7 +619,7 @@ fn a_removal_says_that_it_waits_for_room_for_the_history() {
     cluster.open_stream();
     make_history_in(&mut cluster, "g1");
     cluster.set_spare(GroupId::CATALOG, 100 << 20);
-    let remove = async |client: Client| client.begin().await?.remove_group("g1").await;
+    let remove = async |client: Client| client.begin().await?.balancer().remove_group("g1").await;
     cluster.run(1, remove).unwrap();
     cluster.pass(30_000);
     let note = cluster.run(2, remove).unwrap().obstacle.unwrap();

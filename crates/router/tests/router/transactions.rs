@@ -131,8 +131,8 @@ fn an_aborted_id_cannot_commit_in_a_group_added_later() {
     cluster.add_group(1);
     cluster.run(0, async |client| {
         let mut operation = client.begin().await.unwrap();
-        operation.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
-        operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 1 })), "g1").await.unwrap();
+        operation.ddl().shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
+        operation.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 1 })), "g1").await.unwrap();
     });
     assert_rerun(cluster.write_in(0, id(1), vec![insert(rawdoc! { "site": 1 })]), Code::NoSuchTransaction);
 }
@@ -301,7 +301,7 @@ fn a_statement_whose_reply_was_lost_is_not_mistaken_for_the_one_planned_after_a_
     let statement = cluster.start(0, async |client| client.in_transaction(id(1)).write_all(writes, true).await);
     cluster.pass(3);
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
-    cluster.run(1, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.ddl().move_range(STOCK, range, "g0").await).unwrap();
     cluster.heal();
     cluster.finish(statement).unwrap();
     cluster.commit(0, id(1), None).unwrap();

@@ -55,9 +55,9 @@ impl History {
                 rawdoc! { "$facet": { "all": [{ "$limit": 1 }] } },
                 rawdoc! { "$project": { "edition": { "$literal": edition } } },
             ];
-            operation.define_view(INNER, View::new(source, stages.map(bytes).into()), how).await?;
+            operation.ddl().define_view(INNER, View::new(source, stages.map(bytes).into()), how).await?;
         } else {
-            operation.drop_collection(INNER).await?;
+            operation.ddl().drop_collection(INNER).await?;
         }
         self.note_made(place);
         Ok(())
@@ -94,12 +94,12 @@ async fn reshape(client: Client, kind: u64, site: i32, group: String) -> Result<
     let mut it = client.begin().await?;
     match kind {
         0 => it.write(OTHER, vec![insert(rawdoc! { "site": site })], true).await.map(drop),
-        1 => it.move_range(OTHER, RangeChoice::Everything, &group).await,
-        2 => it.drop_collection(OTHER).await.map(drop),
-        3 => it.rename_collection(STOCK, OTHER, true).await,
-        4 => it.rename_collection(OTHER, STOCK, false).await,
-        5 => it.remove_group("g0").await.map(drop),
-        _ => it.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), &group).await,
+        1 => it.ddl().move_range(OTHER, RangeChoice::Everything, &group).await,
+        2 => it.ddl().drop_collection(OTHER).await.map(drop),
+        3 => it.ddl().rename_collection(STOCK, OTHER, true).await,
+        4 => it.ddl().rename_collection(OTHER, STOCK, false).await,
+        5 => it.balancer().remove_group("g0").await.map(drop),
+        _ => it.ddl().move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), &group).await,
     }
 }
 
@@ -118,7 +118,7 @@ fn run(seed: u64) {
     let made = change(&mut cluster, 0, Some(dice.pick(&["stock", "other"])), ViewChange::Create);
     cluster.finish(made).unwrap();
     let outer = View::new("inner", Vec::new());
-    cluster.run(0, async |it| it.begin().await?.define_view(OUTER, outer, ViewChange::Create).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().define_view(OUTER, outer, ViewChange::Create).await).unwrap();
     cluster.jitter = Jitter::new(seed, dice.pick(&[0, 20, 100]), dice.pick(&[0, 50]));
 
     let mut down = Vec::new();
@@ -157,7 +157,8 @@ fn run(seed: u64) {
             22 if group != G0 && down.is_empty() && cluster.paused.is_none() && dice.one_in(3) => {
                 cluster.form_again(group);
                 let name = format!("g{}", group.0);
-                let add = async move |it: Client| it.begin().await?.add_group_again(&name, vec![name.clone()]).await;
+                let add =
+                    async move |it: Client| it.begin().await?.ddl().add_group_again(&name, vec![name.clone()]).await;
                 cluster.run(router, add).unwrap();
             }
             // One group answers first.
@@ -182,7 +183,7 @@ fn run(seed: u64) {
     down.into_iter().for_each(|group| cluster.elect(group));
     cluster.pass(10_000);
     for tries in 0.. {
-        let removal = cluster.run(1, async |it| it.begin().await?.remove_group("g0").await);
+        let removal = cluster.run(1, async |it| it.begin().await?.balancer().remove_group("g0").await);
         if removal.as_ref().is_ok_and(|it| it.state == RemovalState::Completed) {
             break;
         }

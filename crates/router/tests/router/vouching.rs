@@ -35,27 +35,27 @@ pub(crate) fn ids(cluster: &mut Cluster, router: usize, filter: RawDocumentBuf) 
 
 pub(crate) fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-    cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    cluster.run(0, async move |it| it.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
 }
 
 pub(crate) fn index(cluster: &mut Cluster, spec: RawDocumentBuf) -> Result<IndexesCreated> {
-    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await)
+    cluster.run(0, async |it| it.begin().await?.ddl().create_indexes(STOCK, vec![bytes(spec)]).await)
 }
 
 fn drop_stock(cluster: &mut Cluster) {
-    cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
 }
 
 fn hold(cluster: &mut Cluster) -> Timestamp {
-    cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap()
+    cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap()
 }
 
 fn backed_up(cluster: &mut Cluster, time: Timestamp) -> Result<usize> {
     cluster.run(1, async move |client| {
         let (mut operation, mut count) =
             (client.in_mode(id(9).session, Mode::Snapshot { at: Some(time) }).begin().await?, 0);
-        for group in operation.groups_at(time, STOCK).await? {
-            count += operation.read_snapshot(STOCK, &group, None).await?.documents.len();
+        for group in operation.admin().groups_at(time, STOCK).await? {
+            count += operation.admin().read_snapshot(STOCK, &group, None).await?.documents.len();
         }
         Ok(count)
     })
@@ -71,7 +71,7 @@ fn a_stale_route_does_not_lead_into_a_collection_whose_drop_was_forgotten() {
         forgetting(&mut cluster, G0, |cluster| {
             forgets_making.then(|| make(cluster));
             drop_stock(cluster);
-            cluster.run(0, async |it| it.begin().await?.create_collection(STOCK).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().create_collection(STOCK).await).unwrap();
         });
         put(&mut cluster, 1, rawdoc! { "_id": 1 });
         assert_eq!([0, 1].map(|router| ids(&mut cluster, router, rawdoc! {})), [[1], [1]]);
@@ -84,7 +84,7 @@ fn a_range_whose_donor_forgot_the_move_is_seen_once() {
     forgetting(&mut cluster, G0, |cluster| {
         move_site(cluster, 2, "g0");
         move_site(cluster, 2, "g2");
-        cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 0 })).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().split(STOCK, bytes(rawdoc! { "site": 0 })).await).unwrap();
         move_site(cluster, 0, "g1");
     });
     let count = async |it: Client| it.begin().await?.count(STOCK, query(rawdoc! { "count": 0 }), 0, None).await;
@@ -102,7 +102,7 @@ fn a_group_that_forgot_its_shard_key_still_moves_every_document() {
     index(&mut cluster, rawdoc! { "key": { "site": 1 }, "name": "site" }).unwrap();
     forgetting(&mut cluster, G0, |cluster| {
         let key = bytes(rawdoc! { "site": 1 });
-        cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
     });
     move_site(&mut cluster, 0, "g1");
     assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
@@ -134,7 +134,7 @@ fn a_unique_index_that_the_old_disk_breaks_stays_and_stops_that_groups_writes() 
 
     cluster.run(0, async move |it| it.write(delete()).await).unwrap();
     cluster
-        .run(0, async |it| it.begin().await?.drop_indexes(STOCK, IndexChoice::Names(vec!["count".into()])).await)
+        .run(0, async |it| it.begin().await?.ddl().drop_indexes(STOCK, IndexChoice::Names(vec!["count".into()])).await)
         .unwrap();
     index(&mut cluster, unique()).unwrap();
     assert_eq!(add_one(&mut cluster, 0), Code::DuplicateKey);
@@ -150,7 +150,7 @@ fn an_index_that_was_made_unique_since_the_old_disk_is_built_again() {
             let delete = WriteOp::Delete { query: query(rawdoc! { "_id": 1 }), multi: false, image: false };
             cluster.run(0, async |it| it.write(delete).await).unwrap();
             let choice = IndexChoice::Names(vec!["label".into()]);
-            cluster.run(0, async |it| it.begin().await?.make_index_unique(STOCK, choice).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().make_index_unique(STOCK, choice).await).unwrap();
         });
         let again = cluster.run(1, async |it| it.write(insert(rawdoc! { "_id": 2, "label": 0 })).await);
         assert_eq!(
@@ -171,7 +171,7 @@ fn a_group_that_was_once_vouched_for_builds_no_index_again_that_it_has_tried() {
     index(&mut cluster, rawdoc! { "key": { "label": 1 }, "name": "label" }).unwrap();
     forgetting(&mut cluster, G0, |_| {});
     let choice = IndexChoice::Names(vec!["label".into()]);
-    cluster.run(0, async |it| it.begin().await?.make_index_unique(STOCK, choice).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().make_index_unique(STOCK, choice).await).unwrap();
     let mut hinted = find(rawdoc! { "label": 7 });
     hinted.query.hint = Some(bytes(rawdoc! { "hint": "label" }));
     assert_eq!(cluster.run(0, async |it| it.find(hinted).await).unwrap().len(), 1);
@@ -184,14 +184,14 @@ fn a_shard_keys_index_can_be_dropped_only_while_a_vouched_disk_breaks_it() {
     let delete = || WriteOp::Delete { query: query(rawdoc! { "_id": 1, "label": 0 }), multi: false, image: false };
     let drop_index = |cluster: &mut Cluster| {
         let choice = IndexChoice::Names(vec!["label".into()]);
-        cluster.run(0, async |it| it.begin().await?.drop_indexes(STOCK, choice).await).map_err(|it| it.cause.code)
+        cluster.run(0, async |it| it.begin().await?.ddl().drop_indexes(STOCK, choice).await).map_err(|it| it.cause.code)
     };
     (0..2).for_each(|id| put(&mut cluster, 0, rawdoc! { "_id": id, "label": 0 }));
     forgetting(&mut cluster, G0, |cluster| {
         cluster.run(0, async move |it| it.write(delete()).await).unwrap();
         index(cluster, unique()).unwrap();
         let key = bytes(rawdoc! { "label": 1 });
-        cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, true).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, true).await).unwrap();
     });
     cluster.run(0, async move |it| it.write(delete()).await).unwrap();
     drop_index(&mut cluster).unwrap();
@@ -328,8 +328,13 @@ fn it_undoes_a_rename_but_not_the_moves_that_followed() {
     let mut cluster = Cluster::with_stock();
     forgetting(&mut cluster, CATALOG, |cluster| {
         let change = async |client: Client| {
-            client.begin().await?.rename_collection(STOCK, OTHER, false).await?;
-            client.begin().await?.move_range(OTHER, RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), "g1").await
+            client.begin().await?.ddl().rename_collection(STOCK, OTHER, false).await?;
+            client
+                .begin()
+                .await?
+                .ddl()
+                .move_range(OTHER, RangeChoice::Holding(bytes(rawdoc! { "site": 0 })), "g1")
+                .await
         };
         cluster.run(0, change).unwrap();
     });
@@ -392,7 +397,7 @@ fn an_unfinished_sharding_does_not_make_a_group_wait_for_another() {
     cluster.add_group(1);
     cluster.lose_primary(G1);
     let key = bytes(rawdoc! { "_id": "hashed" });
-    let sharding = cluster.start(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await);
+    let sharding = cluster.start(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await);
     forgetting(&mut cluster, G0, |_| {});
     assert_eq!(
         cluster.run(1, async |it| it.begin().await?.count(OTHER, query(rawdoc! { "_id": 0 }), 0, None).await).unwrap(),
@@ -415,7 +420,7 @@ fn a_catalog_takes_back_a_collection_whose_making_it_forgot() {
             (0..3).for_each(|site| put(cluster, 0, rawdoc! { "_id": site, "site": site }));
             index(cluster, rawdoc! { "key": { "site": 1 }, "name": "site" }).unwrap();
             let key = bytes(rawdoc! { "site": 1 });
-            cluster.run(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
             move_site(cluster, 0, "g1");
             is_one_silent.then(|| cluster.lose_primary(GroupId(3)));
             cluster.pass(2000);
@@ -431,7 +436,9 @@ fn but_not_one_that_was_dropped_though_a_group_still_holds_it() {
         let mut cluster = Cluster::new(2);
         let mut catalog = cluster.store_of(CATALOG);
         put(&mut cluster, 0, rawdoc! { "_id": 0 });
-        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        cluster
+            .run(0, async |it| it.begin().await?.ddl().move_range(STOCK, RangeChoice::Everything, "g1").await)
+            .unwrap();
         cluster.pass(500);
         let owner = cluster.store_of(G1);
         drop_stock(&mut cluster);
@@ -455,7 +462,8 @@ fn a_forgotten_collection_follows_a_dropped_one_and_stands_beside_a_living_one()
         let mut cluster = Cluster::new(2);
         put(&mut cluster, 0, rawdoc! { "_id": 0 });
         forgetting(&mut cluster, CATALOG, |cluster| {
-            let rename = async |it: Client| it.begin().await?.rename_collection(STOCK, "freight.old", false).await;
+            let rename =
+                async |it: Client| it.begin().await?.ddl().rename_collection(STOCK, "freight.old", false).await;
             if is_renamed {
                 cluster.run(0, rename).unwrap()
             } else {
@@ -484,11 +492,11 @@ fn a_catalog_that_forgot_a_removal_records_it_again() {
         }
         cluster.pass(30_000);
         assert_eq!(
-            cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state,
+            cluster.run(1, async |it| it.begin().await?.balancer().remove_group("g2").await).unwrap().state,
             RemovalState::Completed
         );
         cluster.restart_router(1);
-        cluster.run(1, async |it| it.begin().await?.create_collection("freight.new").await).unwrap();
+        cluster.run(1, async |it| it.begin().await?.ddl().create_collection("freight.new").await).unwrap();
         assert_eq!(cluster.counts(), [0, 0, 1]);
         if is_remembered {
             let sought = Sought::TransactionOrWrite;
@@ -515,10 +523,10 @@ fn but_gives_its_ranges_to_no_other_than_the_group_that_has_them() {
     cluster.pass(10_000);
     let found = cluster.run(1, async |it| it.find(find(rawdoc! {})).await);
     assert!(found.ok().is_none_or(|found| found.len() == 3));
-    cluster.run(1, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.ddl().add_group("g3", vec!["g3".into()]).await).unwrap();
     cluster.pass(10_000);
     assert_eq!(ids(&mut cluster, 1, rawdoc! {}), [0, 1, 2]);
-    cluster.run(1, async |it| it.begin().await?.create_collection("freight.new").await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.ddl().create_collection("freight.new").await).unwrap();
 }
 
 #[test]
@@ -548,9 +556,9 @@ fn nothing_is_called_aborted_while_a_group_that_every_router_forgot_is_missing()
         (0..3).for_each(|router| cluster.restart_router(router));
         assert_eq!(status_or_code(&mut cluster, 1, id(1)), Err(Code::OutcomeUnknown));
         if is_given_up {
-            cluster.run(0, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.admin().set_outcomes_unknown(false, None).await).unwrap();
         } else {
-            cluster.run(0, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await).unwrap();
+            cluster.run(0, async |it| it.begin().await?.ddl().add_group("g3", vec!["g3".into()]).await).unwrap();
             assert_eq!(cluster.status(1, id(1)), Status::Committed);
         }
         assert_eq!(cluster.status(1, id(2)), Status::Aborted);
@@ -582,7 +590,7 @@ fn begun_in_format_30() -> Cluster {
 }
 
 fn finalize(cluster: &mut Cluster) {
-    cluster.run(0, async |it| it.begin().await?.finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
 }
 
 /// The catalog forgets whatever happens in `change`, and so does every router.
@@ -606,7 +614,7 @@ fn a_group_that_format_30_added_is_doubted_though_nothing_names_it() {
         assert_eq!(status_or_code(&mut cluster, 1, id(1)), Err(Code::OutcomeUnknown));
         finalize(&mut cluster);
         assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown), "finalising proves nothing now");
-        cluster.run(0, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.admin().set_outcomes_unknown(false, None).await).unwrap();
         assert_eq!(status_or_code(&mut cluster, 1, id(2)), Ok(Status::Aborted));
     }
 }
@@ -627,8 +635,8 @@ fn balanced(groups: u32) -> Cluster {
 
 fn put_in(cluster: &mut Cluster, namespace: &'static str, group: &'static str, id: i32) {
     let work = async move |client: Client| {
-        client.begin().await?.create_collection(namespace).await?;
-        client.begin().await?.move_range(namespace, RangeChoice::Everything, group).await?;
+        client.begin().await?.ddl().create_collection(namespace).await?;
+        client.begin().await?.ddl().move_range(namespace, RangeChoice::Everything, group).await?;
         client.begin().await?.write(namespace, vec![insert(rawdoc! { "_id": id })], true).await
     };
     cluster.run(0, work).unwrap();
@@ -646,8 +654,8 @@ fn a_forgotten_removal_keeps_no_other_collection_from_being_made() {
     cluster.pass(5000);
     put_in(&mut cluster, "yard.new", "g0", 1);
     let change = async |client: Client| {
-        client.begin().await?.rename_collection("yard.new", "yard.newer", false).await?;
-        client.begin().await?.shard_collection("yard.newer", bytes(rawdoc! { "_id": 1 }), false).await
+        client.begin().await?.ddl().rename_collection("yard.new", "yard.newer", false).await?;
+        client.begin().await?.ddl().shard_collection("yard.newer", bytes(rawdoc! { "_id": 1 }), false).await
     };
     cluster.run(2, change).unwrap();
     assert_eq!(count_of(&mut cluster, "yard.newer"), 1);
@@ -660,7 +668,9 @@ fn a_collection_that_left_a_removed_group_is_found_to_have_been_replaced() {
     forgetting(&mut cluster, CATALOG, |cluster| {
         cluster.remove_wholly("g1");
         put_in(cluster, "freight.next", "g0", 1);
-        cluster.run(0, async |it| it.begin().await?.rename_collection("freight.next", STOCK, true).await).unwrap();
+        cluster
+            .run(0, async |it| it.begin().await?.ddl().rename_collection("freight.next", STOCK, true).await)
+            .unwrap();
         cluster.pass(5000);
     });
     cluster.pass(5000);
@@ -681,7 +691,7 @@ fn a_group_that_is_listed_again_late_still_gives_back_its_collections() {
         (!is_remembered).then(|| cluster.restart_router(0));
         cluster.awake = None;
         if !is_remembered {
-            cluster.run(1, async |it| it.begin().await?.add_group("g1", vec!["g1".into()]).await).unwrap();
+            cluster.run(1, async |it| it.begin().await?.ddl().add_group("g1", vec!["g1".into()]).await).unwrap();
         }
         cluster.pass(20_000);
         assert_eq!(ids(&mut cluster, 2, rawdoc! {}), [0], "remembered: {is_remembered}");
@@ -692,7 +702,7 @@ fn a_group_that_is_listed_again_late_still_gives_back_its_collections() {
 fn a_removed_group_does_not_stay_listed_by_a_router_that_missed_its_removal() {
     for first in [0, 2] {
         let mut cluster = balanced(1);
-        let groups = async |it: Client| it.begin().await?.list_groups().await;
+        let groups = async |it: Client| it.begin().await?.ddl().list_groups().await;
         forgetting(&mut cluster, CATALOG, |cluster| {
             cluster.add_group(1);
             cluster.run(2, groups).unwrap();
@@ -714,14 +724,14 @@ fn a_removed_group_does_not_stay_listed_by_a_router_that_missed_its_removal() {
 fn a_catalog_takes_the_mode_that_it_forgot_from_the_groups() {
     let change = |cluster: &mut Cluster, serial: u64, kind| {
         let to = ClusterMode { serial, kind };
-        cluster.run(0, async move |it| it.begin().await?.change_cluster_mode(serial - 1, to).await).unwrap();
+        cluster.run(0, async move |it| it.begin().await?.admin().change_cluster_mode(serial - 1, to).await).unwrap();
     };
     for kinds in [[ModeKind::Standby, ModeKind::Writable].as_slice(), &[ModeKind::Stopped]] {
         let (mut cluster, serial, kind) = (Cluster::new(2), kinds.len() as u64, kinds[kinds.len() - 1]);
         kinds[..kinds.len() - 1].iter().for_each(|&earlier| change(&mut cluster, 1, earlier));
         forgetting(&mut cluster, CATALOG, |cluster| change(cluster, serial, kind));
         cluster.pass(500);
-        let mode = cluster.run(1, async |it| it.begin().await?.current_mode().await);
+        let mode = cluster.run(1, async |it| it.begin().await?.admin().current_mode().await);
         assert_eq!(mode.unwrap(), ClusterMode { serial, kind });
     }
 }

@@ -16,7 +16,7 @@ const PARCELS: i32 = 300;
 fn with_parcels(rank_of: impl Fn(i32) -> i32) -> Cluster {
     let mut cluster = Cluster::with_sites();
     let spec = bytes(rawdoc! { "key": { "rank": 1 }, "name": "rank" });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
     let parcel = |id| insert(rawdoc! { "_id": id, "site": id % 3, "rank": rank_of(id), "note": "unwanted" });
     let parcels = (0..PARCELS).map(parcel).collect();
     cluster.run(0, async |client| client.write_all(parcels, false).await).unwrap();
@@ -117,7 +117,7 @@ fn a_snapshot_from_before_a_move_finds_a_listed_key_where_it_then_was() {
     assert_eq!(read(&mut cluster), [0, 2]);
     for (site, to) in [(2, "g1"), (0, "g2")] {
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-        cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+        cluster.run(0, async move |client| client.begin().await?.ddl().move_range(STOCK, range, to).await).unwrap();
     }
     assert_eq!(read(&mut cluster), [0, 2]);
 }

@@ -76,7 +76,7 @@ pub(crate) fn a_commit_in_a_group_that_was_added_during_its_status_is_never_call
         cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
         cluster.add_group(3);
         let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
-        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.ddl().move_range(STOCK, range, "g3").await).unwrap();
         commit(&mut cluster, 0, id(1), 2);
         is_lost_first.then(|| lose(&mut cluster, GroupId(3)));
         cluster.paused = None;
@@ -121,13 +121,13 @@ fn nothing_runs_again_after_the_only_group_is_lost_if_its_router_lives_or_has_st
 fn nor_does_a_dead_routers_write_once_a_backup_has_its_effect() {
     let mut cluster = Cluster::new(1);
     (1..=2).for_each(|number| send(&mut cluster, 0, numbered(number)).unwrap());
-    let listed = cluster.run(1, async |it| it.begin().await?.list_outcomes(None).await).unwrap().documents;
+    let listed = cluster.run(1, async |it| it.begin().await?.admin().list_outcomes(None).await).unwrap().documents;
     cluster.kill_router(0);
     lose(&mut cluster, G0);
     cluster.pass(5000);
     send(&mut cluster, 2, id(2)).unwrap();
     cluster.paused = Some(2);
-    cluster.run(1, async |it| it.begin().await?.restore_lost_outcomes(listed).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.admin().restore_lost_outcomes(listed).await).unwrap();
     cluster.paused = None;
     assert!([1, 2].into_iter().all(|number| send(&mut cluster, 2, numbered(number)).is_err()));
     cluster.pass(2000);
@@ -190,7 +190,7 @@ fn a_replayed_commit_shows_no_later_number_to_be_new_until_an_operator_says_so()
     cluster.pass(2000);
     assert_eq!(status_or_code(&mut cluster, 2, numbered(2)), UNKNOWN);
 
-    cluster.run(1, async |it| it.begin().await?.set_outcomes_unknown(false, None).await).unwrap();
+    cluster.run(1, async |it| it.begin().await?.admin().set_outcomes_unknown(false, None).await).unwrap();
     cluster.write_in(1, id(2), vec![insert(rawdoc! {})]).unwrap();
     assert_eq!([numbered(2), id(2)].map(|it| status_or_code(&mut cluster, 2, it)), [UNKNOWN, ABORTED]);
 }
@@ -201,17 +201,17 @@ fn a_router_that_is_cut_off_from_the_catalog_advises_no_rerun_of_what_a_restore_
     let may_rerun =
         |cluster: &mut Cluster, id| cluster.run(2, async move |it| it.worker.check_not_put_back(id).await).is_ok();
     commit(&mut cluster, 0, id(1), 0);
-    let listed = cluster.run(1, async |it| it.begin().await?.list_outcomes(None).await).unwrap().documents;
+    let listed = cluster.run(1, async |it| it.begin().await?.admin().list_outcomes(None).await).unwrap().documents;
     cluster.kill_router(0);
     lose(&mut cluster, G0);
     cluster.pass(5000);
     cluster.drop_link(2, GroupId::CATALOG);
     assert!(may_rerun(&mut cluster, id(2)));
     let restore = async |it: Client| {
-        it.begin().await?.restore_lost_outcomes(listed).await?;
+        it.begin().await?.admin().restore_lost_outcomes(listed).await?;
         let (erasure, mut next) = (Erasure::BeforeLoss(it.worker.cluster_time()), Some(None));
         while let Some(resume) = next {
-            next = it.begin().await?.mark_erased_outcomes("monday", erasure, resume).await?.map(Some);
+            next = it.begin().await?.admin().mark_erased_outcomes("monday", erasure, resume).await?.map(Some);
         }
         waybill_router::Result::<()>::Ok(())
     };
@@ -227,7 +227,7 @@ fn a_successor_that_is_still_joining_records_its_deletions() {
     let before = cluster.worker(0).cluster_time();
     cluster.form_again(G2);
     hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Cluster(ClusterRequest::Enrol(_))));
-    let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    let accepting = cluster.start(1, async |it| it.begin().await?.ddl().add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(2000);
     cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 2, "site": 2 })).await).unwrap();
     for site in [1, 2] {
@@ -238,7 +238,8 @@ fn a_successor_that_is_still_joining_records_its_deletions() {
     cluster.finish(accepting).unwrap();
     let (mut deletions, mut resume) = (0, None);
     for _ in 0..3 {
-        let page = cluster.run(0, async move |it| it.begin().await?.list_deletions(before, resume).await).unwrap();
+        let page =
+            cluster.run(0, async move |it| it.begin().await?.admin().list_deletions(before, resume).await).unwrap();
         (deletions, resume) = (deletions + page.deletions.len(), Some(page.resume));
     }
     assert_eq!(deletions, 2);

@@ -204,17 +204,17 @@ impl Run {
         let is_indexed = dice.one_in(3);
         cluster.run(0, async move |client| {
             let mut operation = client.begin().await.unwrap();
-            operation.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
+            operation.ddl().shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();
             for site in 1..SITES {
-                operation.split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
+                operation.ddl().split(STOCK, bytes(rawdoc! { "site": site })).await.unwrap();
             }
             for site in 0..SITES {
                 let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
-                operation.move_range(STOCK, range, &format!("g{}", home(site).0)).await.unwrap();
+                operation.ddl().move_range(STOCK, range, &format!("g{}", home(site).0)).await.unwrap();
             }
             if is_indexed {
                 let index = bytes(rawdoc! { "key": { "label": 1 }, "name": "label", "global": true });
-                operation.create_indexes(STOCK, vec![index]).await.unwrap();
+                operation.ddl().create_indexes(STOCK, vec![index]).await.unwrap();
             }
             for id in (0..SITES).chain(COUNTERS..COUNTERS + SITES).chain(ROVERS) {
                 let document = rawdoc! { "_id": id, "site": id % COUNTERS, "label": id, "count": 0_i64 };
@@ -265,7 +265,7 @@ impl Run {
         let (deadline, mut has_stopped_moves) = (self.cluster.instant() + Duration::from_secs(400), false);
         if self.balances {
             let last = format!("g{}", self.groups - 1);
-            self.cluster.run(0, async move |it| it.begin().await?.remove_group(&last).await).unwrap();
+            self.cluster.run(0, async move |it| it.begin().await?.balancer().remove_group(&last).await).unwrap();
         }
         while self.jobs.len() < JOBS || self.is_busy() {
             assert!(self.cluster.instant() < deadline, "it does not end: {:?}", self.unfinished());
@@ -284,7 +284,7 @@ impl Run {
                 // A change of shard key may wait for a move whose router has died, and there may be no balancer.
                 has_stopped_moves = true;
                 for name in NAMES {
-                    self.cluster.start(0, async move |it| it.begin().await?.abort_move(name).await);
+                    self.cluster.start(0, async move |it| it.begin().await?.ddl().abort_move(name).await);
                 }
             }
             if losses.last().is_some_and(|&at| at <= self.jobs.len()) && self.dice.one_in(8) {
@@ -383,9 +383,9 @@ impl Run {
             for (name, other) in [(NAMES[0], NAMES[1]), (NAMES[1], NAMES[0])] {
                 let (mut it, range) =
                     (client.begin().await.ok()?, RangeChoice::Holding(bytes(rawdoc! { "site": site })));
-                if renames && it.rename_collection(name, other, false).await.is_ok() {
+                if renames && it.ddl().rename_collection(name, other, false).await.is_ok() {
                     break;
-                } else if !renames && it.move_range(name, range, &format!("g{}", to.0)).await.is_ok() {
+                } else if !renames && it.ddl().move_range(name, range, &format!("g{}", to.0)).await.is_ok() {
                     return Some((site, to));
                 }
             }
@@ -411,7 +411,8 @@ impl Run {
             let (group, router) = (self.dice.pick(&waiting), self.router());
             self.note(format!("router {router} accepts the loss of {group:?}"));
             let name = format!("g{}", group.0);
-            let accept = async move |it: Client| it.begin().await?.add_group_again(&name, vec![name.clone()]).await;
+            let accept =
+                async move |it: Client| it.begin().await?.ddl().add_group_again(&name, vec![name.clone()]).await;
             self.accepting.insert(group, Chore { router, pending: self.cluster.start(router, accept) });
         }
     }

@@ -129,7 +129,7 @@ fn update_many_in_a_transaction_meets_each_document_once_as_it_moves_along_an_in
     let documents = (0..150).map(|id| insert(rawdoc! { "_id": id, "site": id % 2, "count": 0 })).collect();
     cluster.run(0, async |client| client.write_all(documents, false).await).unwrap();
     let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
-    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.ddl().create_indexes(STOCK, vec![spec]).await).unwrap();
     let raise = update(rawdoc! { "count": { "$gte": 0 } }, rawdoc! { "$inc": { "count": 1 } }, false, true);
     cluster.write_in(0, id(1), vec![raise]).unwrap();
     assert_eq!(cluster.counts(), [0; 150]);
@@ -146,7 +146,7 @@ fn a_write_of_many_follows_a_new_shard_key_though_its_router_had_not_heard_of_th
         cluster.run(0, async |client| client.write_all(documents, true).await).unwrap();
         cluster.paused = Some(0);
         let key = bytes(rawdoc! { "site": 1 });
-        cluster.run(1, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.run(1, async |client| client.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
         cluster.paused = None;
         let all = match deletes {
             true => WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false },

@@ -117,11 +117,11 @@ impl Call<'_> {
     }
 
     /// Ties what the command leaves open to the rights that it has used.
-    pub(crate) fn bind_to_rights(&self, operation: &Operation) {
+    pub(crate) fn bind_to_rights(&self, operation: &mut Operation) {
         if let Some(account) =
             self.connection.login.borrow().account.as_ref().filter(|_| self.connection.enforces_access())
         {
-            operation.rest_on(account, &self.grounds.borrow());
+            operation.access().rest_on(account, &self.grounds.borrow());
         }
     }
 

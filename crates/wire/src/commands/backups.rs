@@ -26,7 +26,7 @@ const ITEM_HEADER_BYTES_MAX: usize = 9;
 /// `{holdSnapshot: 1}` picks a time. With read concern snapshot at that time, it renews the hold.
 pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    let time = operation.hold_snapshot().await?;
+    let time = operation.admin().hold_snapshot().await?;
     let date = rawdoc! { "wallTime": call.worker().date() };
     call.reply.timestamp("atClusterTime", time).fields(&date);
     Ok(())
@@ -49,14 +49,18 @@ pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation
     let with_temporary = call.arguments.flag("withTemporary")?;
     let only_users = call.arguments.flag("onlyUsers")?;
     call.finish_arguments()?;
-    let listing =
-        if only_users { operation.list_users_in_snapshot().await? } else { operation.list_snapshot().await? };
+    let listing = if only_users {
+        operation.admin().list_users_in_snapshot().await?
+    } else {
+        operation.admin().list_snapshot().await?
+    };
     let mut entries = operation.begin_listing();
     let temporary = listing.temporary.into_iter().filter(|_| with_temporary).map(|it| (it, true));
     for (listed, is_temporary) in listing.collections.into_iter().map(|it| (it, false)).chain(temporary) {
-        let whole = if listed.is_abridged { operation.describe_in_snapshot(&listed.namespace).await? } else { listed };
+        let whole =
+            if listed.is_abridged { operation.admin().describe_in_snapshot(&listed.namespace).await? } else { listed };
         let mut entry = describe(&whole);
-        entry.append(cstr!("identity"), operation.identity_of(whole.id)?);
+        entry.append(cstr!("identity"), operation.ddl().identity_of(whole.id)?);
         if is_temporary {
             entry.append(cstr!("temporary"), true);
         }
@@ -65,7 +69,7 @@ pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation
     for (name, listed) in listing.views {
         let view = match listed {
             Some(view) => view,
-            None => operation.view_in_snapshot(&name).await?,
+            None => operation.admin().view_in_snapshot(&name).await?,
         };
         entries.push(rawdoc! { "ns": name, "options": view.to_options() })?;
     }
@@ -113,7 +117,7 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
 pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (namespace, group) = (call.namespace()?, call.arguments.required::<&str>("group")?);
     let Some(slice) = take_slice(call)? else {
-        let page = operation.read_snapshot(&namespace, group, take_resume(call)?).await?;
+        let page = operation.admin().read_snapshot(&namespace, group, take_resume(call)?).await?;
         reply_with_page(call, &page);
         return Ok(());
     };
@@ -122,7 +126,7 @@ pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation
     }
     let since = call.arguments.optional("since")?;
     call.finish_arguments()?;
-    let SlicePage { stamps, bodies, resume } = operation.read_slice(&namespace, group, slice, since).await?;
+    let SlicePage { stamps, bodies, resume } = operation.admin().read_slice(&namespace, group, slice, since).await?;
     call.reply.reserve(stamps.len() + bodies.iter().map(|body| body.len() + ITEM_HEADER_BYTES_MAX).sum::<usize>());
     call.reply.binary("stamps", &stamps);
     reply_with_page(call, &SnapshotPage { documents: bodies, resume });
@@ -144,21 +148,21 @@ pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operati
             return cut_slice(call, operation, (&namespace, group), slice, bytes_min).await;
         }
         call.finish_arguments()?;
-        operation.hold_snapshot().await?;
-        let (digest, resume) = operation.digest_slice(&namespace, group, slice).await?;
+        operation.admin().hold_snapshot().await?;
+        let (digest, resume) = operation.admin().digest_slice(&namespace, group, slice).await?;
         reply_with_digest(call, digest, resume);
         return Ok(());
     }
     let mut resume = take_resume(call)?;
-    let time = operation.hold_snapshot().await?;
+    let time = operation.admin().hold_snapshot().await?;
     let Some(group) = group else {
-        let groups: bson::RawArrayBuf = operation.groups_at(time, &namespace).await?.into_iter().collect();
+        let groups: bson::RawArrayBuf = operation.admin().groups_at(time, &namespace).await?.into_iter().collect();
         call.reply.timestamp("atClusterTime", time).fields(&rawdoc! { "groups": groups });
         return Ok(());
     };
     let mut digest = Digest::default();
     for _ in 0..DIGESTED_PAGES_MAX {
-        let page = operation.read_snapshot(&namespace, group, resume).await?;
+        let page = operation.admin().read_snapshot(&namespace, group, resume).await?;
         page.documents.iter().for_each(|document| digest.add(waybill_document::trusted(document)));
         resume = page.resume;
         if resume.is_none() {
@@ -182,7 +186,7 @@ async fn cut_slice(
     bytes_min: u64,
 ) -> Result<()> {
     call.finish_arguments()?;
-    let SliceCuts { cuts, ownership } = operation.cut_slice(namespace, group, slice, bytes_min).await?;
+    let SliceCuts { cuts, ownership } = operation.admin().cut_slice(namespace, group, slice, bytes_min).await?;
     call.reply.array("cuts", cuts.iter().map(|cut| &cut[..]), Writer::binary).string("ownership", &ownership);
     Ok(())
 }
@@ -198,7 +202,7 @@ fn take_slice(call: &mut Call) -> Result<Option<Slice>, Error> {
 /// from the first listing's `sequel` on only what that lacked.
 pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let resume = take_resume(call)?;
-    let ListedOutcomes { documents, resume, sequel } = operation.list_outcomes(resume).await?;
+    let ListedOutcomes { documents, resume, sequel } = operation.admin().list_outcomes(resume).await?;
     reply_with_page(call, &SnapshotPage { documents, resume });
     sequel.iter().for_each(|sequel| _ = call.reply.binary("sequel", sequel));
     Ok(())
@@ -208,7 +212,7 @@ pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation
 /// snapshot, it also gives the documents that are needed to read those.
 pub(super) async fn outline_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    if let Some(outline) = operation.outline_outcomes().await? {
+    if let Some(outline) = operation.admin().outline_outcomes().await? {
         call.reply.array("groups", outline.groups.iter().map(String::as_str), Writer::string);
         call.reply.count("losses", outline.losses.into()).boolean("hasUnrepairedLoss", outline.has_unrepaired_loss);
         reply_with_page(call, &SnapshotPage { documents: outline.documents, resume: None });
@@ -221,8 +225,8 @@ pub(super) async fn outline_outcomes(call: &mut Call<'_>, operation: &mut Operat
 pub(super) async fn follow_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (group, is_from_now) = (call.subject()?, call.arguments.flag("fromNow")?);
     let page = match take_resume(call)? {
-        None if is_from_now => operation.begin_following_outcomes(group).await?,
-        resume => operation.follow_outcomes(group, resume).await?,
+        None if is_from_now => operation.admin().begin_following_outcomes(group).await?,
+        resume => operation.admin().follow_outcomes(group, resume).await?,
     };
     for (name, blocks) in [("certain", &page.certain), ("possible", &page.possible), ("packed", &page.packed)] {
         call.reply.array(name, blocks.iter().map(|block| block.as_bytes()), Writer::document);
@@ -241,10 +245,10 @@ pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operat
     let (backup, are_lost) = (call.arguments.optional("backupTime")?, call.arguments.flag("lost")?);
     call.finish_arguments()?;
     if are_lost {
-        return operation.restore_lost_outcomes(documents).await;
+        return operation.admin().restore_lost_outcomes(documents).await;
     }
-    operation.restore_outcomes(documents).await?;
-    if are_unknown { operation.set_outcomes_unknown(true, backup).await } else { Ok(()) }
+    operation.admin().restore_outcomes(documents).await?;
+    if are_unknown { operation.admin().set_outcomes_unknown(true, backup).await } else { Ok(()) }
 }
 
 /// `{markErasedOutcomes: "backup"}` makes unknown whatever has committed, but for the restored outcomes that name that `backup`.
@@ -257,7 +261,7 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
         Some(time) => Erasure::BeforeLoss(time),
         None => Erasure::All,
     };
-    if let Some(resume) = operation.mark_erased_outcomes(backup, erasure, take_resume(call)?).await? {
+    if let Some(resume) = operation.admin().mark_erased_outcomes(backup, erasure, take_resume(call)?).await? {
         call.reply.binary("resume", &resume);
     }
     Ok(())
@@ -267,7 +271,7 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
 /// harm after that time. It goes on from `resume`.
 pub(super) async fn unmark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (backup, since) = (checked_name(call.subject()?)?, call.arguments.optional("since")?);
-    if let Some(resume) = operation.unmark_erased_outcomes(backup, since, take_resume(call)?).await? {
+    if let Some(resume) = operation.admin().unmark_erased_outcomes(backup, since, take_resume(call)?).await? {
         call.reply.binary("resume", &resume);
     }
     Ok(())
@@ -294,7 +298,7 @@ fn checked_name(backup: &str) -> Result<&str, Error> {
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let backup = call.arguments.optional("backupTime")?;
     call.finish_arguments()?;
-    operation.set_outcomes_unknown(false, backup).await
+    operation.admin().set_outcomes_unknown(false, backup).await
 }
 
 /// `{restoreBalancer: 1, stopped, chunkSize, activeWindow}` applies a backup's settings of the balancer.
@@ -302,19 +306,19 @@ pub(super) async fn restore_balancer(call: &mut Call<'_>, operation: &mut Operat
     let (stopped, range_mib) = (call.arguments.flag("stopped")?, call.arguments.required("chunkSize")?);
     let window = call.arguments.optional("activeWindow")?.map(waybill_router::ActiveWindow::parse).transpose()?;
     call.finish_arguments()?;
-    operation.restore_balancer(stopped, range_mib, window).await
+    operation.ddl().restore_balancer(stopped, range_mib, window).await
 }
 
 /// `{listLosses: "g1"}` gives a cursor over what that group owned of each collection, each time that it was lost.
 pub(super) async fn list_losses(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (group, batching) = (call.subject()?, listing_cursor_option(&mut call.arguments)?);
     call.finish_arguments()?;
-    let losses = operation.list_losses(group).await?;
+    let losses = operation.ddl().list_losses(group).await?;
     let mut entries = operation.begin_listing();
     for loss in losses {
         let mut entry = trusted(&loss.record).to_owned();
         entry.append(cstr!("ns"), loss.namespace);
-        entry.append(cstr!("identity"), operation.identity_of(loss.id)?);
+        entry.append(cstr!("identity"), operation.ddl().identity_of(loss.id)?);
         if let Some(time) = loss.kept_from {
             entry.append(
                 cstr!("deletionsKeptFrom"),
@@ -335,14 +339,14 @@ pub(super) async fn note_loss_restored(call: &mut Call<'_>, operation: &mut Oper
     let record = call.subject()?;
     let (file, documents) = (call.arguments.required("file")?, call.arguments.required("documents")?);
     call.finish_arguments()?;
-    operation.note_loss_restored(record, file, documents).await
+    operation.ddl().note_loss_restored(record, file, documents).await
 }
 
 /// `{listDeletions: TIME}` gives a page of the later deletions that any group has on record. `resume` goes on, however much later.
 pub(super) async fn list_deletions(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.require(|user| user.may_on_any_database(Action::Read))?;
     let (after, resume) = (call.subject()?, take_resume(call)?);
-    let page = operation.list_deletions(after, resume).await?;
+    let page = operation.admin().list_deletions(after, resume).await?;
     call.reply.array("documents", page.deletions.iter().map(|it| it.as_bytes()), Writer::document);
     call.reply.binary("resume", &page.resume).timestamp("askedAt", page.asked_at);
     call.reply.timestamp("readUntil", page.read_until).timestamp("missingUntil", page.missing_until);
@@ -353,7 +357,7 @@ pub(super) async fn list_deletions(call: &mut Call<'_>, operation: &mut Operatio
 pub(super) async fn release_deletions(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let group = call.subject()?;
     call.finish_arguments()?;
-    operation.release_deletions(group).await
+    operation.ddl().release_deletions(group).await
 }
 
 /// It is the last argument.
@@ -385,12 +389,13 @@ pub(super) async fn get_permit(call: &mut Call<'_>, operation: &mut Operation) -
     let (revokes, fences) = (call.arguments.flag("revoke")?, call.arguments.flag("fence")?);
     call.finish_arguments()?;
     if revokes {
-        operation.revoke_permit(call.database).await?;
+        operation.ddl().revoke_permit(call.database).await?;
     }
     if fences {
-        operation.fence_changes(call.database).await?;
+        operation.ddl().fence_changes(call.database).await?;
     }
-    let permit = Permit { database: call.database.to_owned(), number: operation.permit_number(call.database).await? };
+    let permit =
+        Permit { database: call.database.to_owned(), number: operation.ddl().permit_number(call.database).await? };
     call.reply.document("permit", rawdoc! { "db": call.database, "number": permit.number as i64 }.as_bytes());
     call.reply.long("losses", permit.losses() as i64);
     Ok(())

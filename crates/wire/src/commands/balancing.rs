@@ -15,12 +15,12 @@ use crate::writer::Writer;
 
 pub(super) async fn start(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    operation.set_balancer_stopped(false).await
+    operation.ddl().set_balancer_stopped(false).await
 }
 
 pub(super) async fn stop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    operation.set_balancer_stopped(true).await
+    operation.ddl().set_balancer_stopped(true).await
 }
 
 /// `{configureBalancer: 1, chunkSize: <MiB>}` sets the size at which ranges are split, as `chunksize` in
@@ -28,14 +28,14 @@ pub(super) async fn stop(call: &mut Call<'_>, operation: &mut Operation) -> Resu
 pub(super) async fn configure(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let mib = call.arguments.required("chunkSize")?;
     call.finish_arguments()?;
-    operation.set_range_mib(mib).await
+    operation.ddl().set_range_mib(mib).await
 }
 
 /// `{preferZone: <name>}` has every group led from that zone, while its member there is well. `{preferZone: ""}` ends that.
 pub(super) async fn prefer_zone(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let zone: &str = call.subject()?;
     call.finish_arguments()?;
-    operation.set_primary_zone((!zone.is_empty()).then(|| zone.to_owned())).await
+    operation.balancer().set_primary_zone((!zone.is_empty()).then(|| zone.to_owned())).await
 }
 
 /// MongoDB's way to give the same settings: `update` on `config.settings`.
@@ -68,7 +68,7 @@ pub(super) async fn update_settings(
         details.insert("activeWindow", window.and_then(|window| bson::Document::try_from(window.to_document()).ok()));
     }
     let change = Change::found(Category::Cluster, call, details);
-    change.around(Box::pin(operation.update_balancer(wanted))).await?;
+    change.around(Box::pin(operation.ddl().update_balancer(wanted))).await?;
     call.reply.count("n", updates.len() as u64).count("nModified", updates.len() as u64);
     Ok(())
 }
@@ -110,7 +110,7 @@ fn document<'a>(parent: &'a RawDocument, name: &str) -> Option<&'a RawDocument> 
 
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    let status = operation.balancer_status().await?;
+    let status = operation.balancer().balancer_status().await?;
     let is_running = status.is_active && !status.uneven.is_empty();
     call.reply.string("mode", if status.settings.stopped { "off" } else { "full" });
     call.reply.boolean("inBalancerRound", is_running).count("chunkSize", status.settings.range_mib.into());
@@ -158,12 +158,13 @@ fn seconds_left(reply: &mut Writer, time: Option<Duration>) {
 pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace: &str = call.subject()?;
     call.finish_arguments()?;
-    let Some(collection) = operation.describe_collection(namespace).await?.filter(|it| it.shard_key.is_some()) else {
+    let Some(collection) = operation.ddl().describe_collection(namespace).await?.filter(|it| it.shard_key.is_some())
+    else {
         return Err(Error::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded")).into());
     };
-    let mut status = operation.balancer_status().await?;
+    let mut status = operation.balancer().balancer_status().await?;
     status.misplaced.retain(|(other, _)| other == namespace);
-    let groups = operation.list_groups().await?;
+    let groups = operation.ddl().list_groups().await?;
     let drains = groups.iter().any(|group| group.draining && collection.ranges.iter().any(|it| it.group == group.name));
     let is_even = !drains && status.misplaced.is_empty() && status.uneven.iter().all(|(uneven, _)| uneven != namespace);
     call.reply.count("chunkSize", status.settings.range_mib.into()).boolean("balancerCompliant", is_even);
@@ -173,7 +174,7 @@ pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Opera
     }
     call.reply.boolean("noBalance", collection.is_balancing_off);
     write_misplaced(call.reply, &status.misplaced);
-    let shares = operation.shares().await?;
+    let shares = operation.balancer().shares().await?;
     call.reply.array("groups", shares.iter().filter(|share| share.namespace == namespace), |list, place, share| {
         list.object(place, |entry| {
             entry.string("group", &share.group).count("bytes", share.bytes).count("documents", share.documents);
@@ -186,7 +187,7 @@ pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Opera
 pub(super) async fn remove_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name: &str = call.subject()?;
     call.finish_arguments()?;
-    let removal = operation.remove_group(name).await?;
+    let removal = operation.balancer().remove_group(name).await?;
     let (state, message) = match removal.state {
         RemovalState::Started => ("started", "draining started successfully"),
         RemovalState::Ongoing => ("ongoing", "draining ongoing"),
@@ -212,5 +213,5 @@ pub(super) async fn remove_shard(call: &mut Call<'_>, operation: &mut Operation)
 pub(super) async fn stop_shard_draining(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = call.subject()?;
     call.finish_arguments()?;
-    operation.stop_draining(name).await
+    operation.balancer().stop_draining(name).await
 }

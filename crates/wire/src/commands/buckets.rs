@@ -27,7 +27,7 @@ impl Series {
         let Some(name) = subject.strip_prefix(Buckets::PREFIX) else { return Ok(None) };
         call.namespace()?;
         let namespace = [call.database, ".", name].concat();
-        let found = Box::pin(operation.describe_collection(&namespace)).await?;
+        let found = Box::pin(operation.ddl().describe_collection(&namespace)).await?;
         let buckets = found.and_then(|found| Buckets::of_options(trusted(&found.options)));
         call.require(|user| buckets.is_some() || user.may_use(action, call.database, subject))?;
         Ok(buckets.map(|buckets| Box::new(Self { namespace, buckets })))

@@ -48,7 +48,7 @@ pub(super) async fn watch(
     if !matches!(start, StreamStart::Now) {
         operation.await_groups_to_resume().await?;
     }
-    if watched.name == namespace && operation.describe_view(namespace).await?.is_some() {
+    if watched.name == namespace && operation.ddl().describe_view(namespace).await?.is_some() {
         let message = format!("{namespace} is a view, and cannot be watched");
         return Err(Error::new(Code::CommandNotSupportedOnView, message).into());
     }
@@ -154,7 +154,7 @@ pub(super) async fn release(call: &mut Call<'_>, operation: &mut Operation) -> R
 pub(super) async fn list_feeds(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let start = call.arguments.optional::<&RawDocument>("startAfter")?.map(ResumeToken::from_document).transpose()?;
     call.finish_arguments()?;
-    if let Some(list) = Box::pin(operation.list_feeds(start)).await? {
+    if let Some(list) = Box::pin(operation.admin().list_feeds(start)).await? {
         call.reply.array("feeds", list.feeds.iter().map(String::as_str), Writer::string);
         call.reply.array("ended", list.ended.iter().map(String::as_str), Writer::string);
     }
@@ -168,7 +168,7 @@ pub(super) async fn read_feed(call: &mut Call<'_>, operation: &mut Operation) ->
     let (group, start) = (call.subject()?, ResumeToken::from_document(call.arguments.required("startAfter")?)?);
     let through = call.arguments.optional("through")?;
     call.finish_arguments()?;
-    let page = Box::pin(operation.read_feed(group, start, through)).await?;
+    let page = Box::pin(operation.admin().read_feed(group, start, through)).await?;
     call.reply.array("events", page.events.iter().map(|event| event.as_bytes()), Writer::document);
     call.reply.document("resumeToken", page.next.to_document().as_bytes());
     Ok(())

@@ -31,7 +31,7 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
         } else {
             ViewChange::Restore
         };
-        return operation.define_view(&namespace, view, change).await;
+        return operation.ddl().define_view(&namespace, view, change).await;
     }
     let collation = collation(&mut call.arguments)?.unwrap_or_default();
     // Restoring tools spell out the index that every collection has.
@@ -66,9 +66,9 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     call.finish_arguments()?;
     let options = MetaField::marking(&options, sorts).into_bytes().into();
     if checks_nesting {
-        operation.create_with_options(&namespace, options).await
+        operation.ddl().create_with_options(&namespace, options).await
     } else {
-        operation.create_as_it_was(&namespace, options).await
+        operation.ddl().create_as_it_was(&namespace, options).await
     }
 }
 
@@ -80,8 +80,8 @@ pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Opera
     let only_if_closed = call.arguments.flag("onlyIfClosed")?;
     call.finish_arguments()?;
     match drop_target && only_if_closed {
-        true => operation.rename_over_closed(from, to).await,
-        false => operation.rename_collection(from, to, drop_target).await,
+        true => operation.ddl().rename_over_closed(from, to).await,
+        false => operation.ddl().rename_collection(from, to, drop_target).await,
     }
 }
 
@@ -96,7 +96,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
             return Err(Error::new(Code::InvalidOptions, message).into());
         }
         call.require_for_view(Action::CollMod, &namespace, &view)?;
-        return operation.define_view(&namespace, view, ViewChange::Replace).await;
+        return operation.ddl().define_view(&namespace, view, ViewChange::Replace).await;
     }
     let mut options = trusted(&take_options(&mut call.arguments, true)?).to_owned();
     take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
@@ -111,13 +111,13 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
                 Error::new(Code::InvalidOptions, "'unique' cannot be combined with any other modification").into()
             );
         }
-        if operation.make_index_unique(&namespace, choice.clone()).await? {
+        if operation.ddl().make_index_unique(&namespace, choice.clone()).await? {
             call.reply.boolean("unique_new", true);
         }
         return Ok(());
     }
     let changes = index.as_ref().map(|(_, changes)| changes.clone());
-    let before = operation.modify_collection(&namespace, Modification { options, index }).await?;
+    let before = operation.ddl().modify_collection(&namespace, Modification { options, index }).await?;
     let Some((before, changes)) = before.zip(changes) else { return Ok(()) };
     let mut report = RawDocumentBuf::new();
     for (name, new) in trusted(&changes).iter().flatten() {
@@ -254,12 +254,12 @@ pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     let (only_if_closed, only_if_view) = (call.arguments.flag("onlyIfClosed")?, call.arguments.flag("onlyIfView")?);
     call.finish_arguments()?;
     if is_for_placeholder {
-        operation.drop_placeholder(&namespace).await?;
+        operation.ddl().drop_placeholder(&namespace).await?;
     } else if only_if_closed {
-        operation.drop_closed(&namespace).await?;
+        operation.ddl().drop_closed(&namespace).await?;
     } else if only_if_view {
-        operation.drop_view(&namespace).await?;
-    } else if let Some(dropped) = operation.drop_collection(&namespace).await? {
+        operation.ddl().drop_view(&namespace).await?;
+    } else if let Some(dropped) = operation.ddl().drop_collection(&namespace).await? {
         call.reply.count("nIndexesWas", dropped.indexes.len() as u64).string("ns", &namespace);
     }
     Ok(())
@@ -272,7 +272,7 @@ pub(super) async fn drop_database(call: &mut Call<'_>, operation: &mut Operation
         return Err(Error::new(Code(5255100), message).into());
     }
     call.finish_arguments()?;
-    operation.drop_database(call.database).await?;
+    operation.ddl().drop_database(call.database).await?;
     call.reply.string("dropped", call.database);
     Ok(())
 }
@@ -308,8 +308,8 @@ async fn gather(
     is_shown: impl Fn(&str) -> bool,
 ) -> Result<Option<Listing>> {
     let (names, contents) = match name_only {
-        true => (operation.list_names(database).await?, Default::default()),
-        false => (Default::default(), operation.list_contents(Some(database)).await?),
+        true => (operation.ddl().list_names(database).await?, Default::default()),
+        false => (Default::default(), operation.ddl().list_contents(Some(database)).await?),
     };
     let (mut entries, mut work) = (operation.begin_listing(), 0);
     let mut offer = |entry: RawDocumentBuf| {
@@ -325,7 +325,7 @@ async fn gather(
     names.views.iter().try_for_each(|namespace| offer(name_and_type(namespace, "view")))?;
     for mut collection in contents.collections {
         if collection.is_abridged {
-            match operation.describe_collection(&collection.namespace).await? {
+            match operation.ddl().describe_collection(&collection.namespace).await? {
                 Some(whole) if whole.id == collection.id => collection = whole,
                 _ => return Ok(None),
             }
@@ -334,7 +334,7 @@ async fn gather(
     }
     for (namespace, mut view) in contents.views {
         if view.is_none() {
-            view = operation.describe_view(&namespace).await?;
+            view = operation.ddl().describe_view(&namespace).await?;
         }
         // It may have been dropped.
         view.into_iter().try_for_each(|view| offer(describe_view(&namespace, &view)))?;
@@ -393,7 +393,7 @@ pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operatio
     call.finish_arguments()?;
     call.require(|user| own_only != Some(false) || user.may_on_cluster(Action::ListDatabases))?;
 
-    let mut names = operation.list_databases().await?;
+    let mut names = operation.ddl().list_databases().await?;
     names.retain(|name| call.user_may(|user| user.may_on_cluster(Action::ListDatabases) || user.has_part_in(name)));
     let mut entries = Vec::new();
     for name in names {

@@ -49,11 +49,12 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
     Ok(match namespace {
         "config.shards" => shards(operation).await?,
         "config.version" => {
-            operation.list_groups().await?;
-            vec![rawdoc! { "_id": 1, "clusterId": operation.cluster_id()? }]
+            operation.ddl().list_groups().await?;
+            vec![rawdoc! { "_id": 1, "clusterId": operation.ddl().cluster_id()? }]
         }
         "config.settings" => {
-            let BalancerSettings { stopped, range_mib, active_window, .. } = operation.balancer_settings().await?;
+            let BalancerSettings { stopped, range_mib, active_window, .. } =
+                operation.ddl().balancer_settings().await?;
             let mut balancer =
                 rawdoc! { "_id": "balancer", "mode": if stopped { "off" } else { "full" }, "stopped": stopped };
             active_window.iter().for_each(|window| balancer.append(bson::cstr!("activeWindow"), window.to_document()));
@@ -63,23 +64,23 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
                 rawdoc! { "_id": "chunksize", "value": range_mib as i32 },
             ]
         }
-        "config.databases" => databases(operation.list_collections(None).await?),
+        "config.databases" => databases(operation.ddl().list_collections(None).await?),
         // Where shells look for the collections that are being moved.
         "config.locks" => {
-            let mut moves = operation.balancer_status().await?.moves;
+            let mut moves = operation.balancer().balancer_status().await?.moves;
             moves.dedup_by(|later, first| later.namespace == first.namespace);
             moves.into_iter().map(|it| rawdoc! { "_id": it.namespace, "state": 2, "when": it.began }).collect()
         }
-        "config.collections" => operation.list_collections(None).await?.iter().filter_map(collection).collect(),
-        "config.changelog" => operation.list_collections(None).await?.iter().flat_map(changes).collect(),
-        "config.chunks" => operation.list_collections(None).await?.iter().flat_map(chunks).collect(),
-        "config.tags" => operation.list_collections(None).await?.iter().flat_map(tags).collect(),
+        "config.collections" => operation.ddl().list_collections(None).await?.iter().filter_map(collection).collect(),
+        "config.changelog" => operation.ddl().list_collections(None).await?.iter().flat_map(changes).collect(),
+        "config.chunks" => operation.ddl().list_collections(None).await?.iter().flat_map(chunks).collect(),
+        "config.tags" => operation.ddl().list_collections(None).await?.iter().flat_map(tags).collect(),
         _ => Vec::new(),
     })
 }
 
 pub(super) async fn shards(operation: &mut Operation) -> Result<Vec<RawDocumentBuf>> {
-    let shards = operation.list_groups().await?.into_iter().filter(|group| !group.joining).map(|group| {
+    let shards = operation.ddl().list_groups().await?.into_iter().filter(|group| !group.joining).map(|group| {
         let host = format!("{}/{}", group.name, group.addresses.join(","));
         let mut shard = rawdoc! { "_id": group.name, "host": host, "state": 1 };
         if !group.key_zones.is_empty() {

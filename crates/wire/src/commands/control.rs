@@ -104,7 +104,7 @@ pub(super) async fn empty_machine(call: &mut Call<'_>) -> Result<()> {
 /// `{clusterVersion: 1}` gives the cluster's `version`, the `newest` that this router speaks, and that of each of the `groups`.
 pub(super) async fn cluster_version(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    call.reply.fields(&operation.describe_versions().await?);
+    call.reply.fields(&operation.ddl().describe_versions().await?);
     Ok(())
 }
 
@@ -112,7 +112,7 @@ pub(super) async fn cluster_version(call: &mut Call<'_>, operation: &mut Operati
 pub(super) async fn finalize_upgrade(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let version = call.subject()?;
     call.finish_arguments()?;
-    let is_done = operation.finalize_upgrade(version).await?;
+    let is_done = operation.ddl().finalize_upgrade(version).await?;
     call.reply.boolean("rebuildingIndexes", !is_done);
     Ok(())
 }

@@ -66,7 +66,7 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
     }
     let filter = query.filter.clone();
     let (needed, began) = (limit.map(|limit| limit.saturating_add(skip)), call.worker().now().instant);
-    let plans = operation.explain(&namespace, query, &needs, needed, with_statistics).await?;
+    let plans = operation.admin().explain(&namespace, query, &needs, needed, with_statistics).await?;
     let millis = (call.worker().now().instant - began).as_millis() as i64;
 
     let stage = match plans.len() {

@@ -29,7 +29,7 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
     if let Some(quorum) = quorum.filter(|&count| count > MEMBERS_MIN) {
         check_quorum(operation, &namespace, quorum).await?;
     }
-    let created = operation.create_indexes(&namespace, specs).await?;
+    let created = operation.ddl().create_indexes(&namespace, specs).await?;
     call.reply.count("numIndexesBefore", created.indexes_before as u64);
     call.reply.count("numIndexesAfter", created.indexes_after as u64);
     call.reply.boolean("createdCollectionAutomatically", created.created_collection);
@@ -52,8 +52,8 @@ fn commit_quorum(call: &mut Call) -> Result<Option<u64>, Error> {
 
 /// A collection that does not exist yet may be put in any group.
 async fn check_quorum(operation: &mut Operation, namespace: &str, quorum: u64) -> Result<()> {
-    let collection = operation.describe_collection(namespace).await?;
-    for group in operation.list_groups().await? {
+    let collection = operation.ddl().describe_collection(namespace).await?;
+    for group in operation.ddl().list_groups().await? {
         let (name, members) = (&group.name, group.addresses.len() as u64);
         if members < quorum && collection.as_ref().is_none_or(|it| it.ranges.iter().any(|range| range.group == *name)) {
             return Err(Error::new(Code(278), format!("group {name} has only {members} members")).into());
@@ -74,7 +74,7 @@ pub(super) async fn drop_indexes(call: &mut Call<'_>, operation: &mut Operation)
         key => IndexChoice::Key(call.arguments.convert("index", key)?),
     };
     call.finish_arguments()?;
-    let before = operation.drop_indexes(&namespace, which).await?;
+    let before = operation.ddl().drop_indexes(&namespace, which).await?;
     call.reply.count("nIndexesWas", before as u64);
     Ok(())
 }
@@ -83,7 +83,7 @@ pub(super) async fn list_indexes(call: &mut Call<'_>, operation: &mut Operation)
     let namespace = call.namespace()?;
     let batching = listing_cursor_option(&mut call.arguments)?;
     call.finish_arguments()?;
-    let collection = operation.describe_collection(&namespace).await?;
+    let collection = operation.ddl().describe_collection(&namespace).await?;
     let missing = || Error::new(Code::NamespaceNotFound, format!("ns does not exist: {namespace}"));
     let mut collection = collection.ok_or_else(missing)?;
     if super::collections::is_time_series(&collection) {

@@ -16,13 +16,13 @@ const MISPLACED_SHOWN_MAX: usize = 100;
 pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (group, zone) = (call.subject()?, call.arguments.required("zone")?);
     call.finish_arguments()?;
-    operation.add_group_to_key_zone(group, zone).await
+    operation.ddl().add_group_to_key_zone(group, zone).await
 }
 
 pub(super) async fn remove_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (group, zone) = (call.subject()?, call.arguments.required("zone")?);
     call.finish_arguments()?;
-    operation.remove_group_from_key_zone(group, zone).await
+    operation.ddl().remove_group_from_key_zone(group, zone).await
 }
 
 pub(super) async fn update_range(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -33,7 +33,7 @@ pub(super) async fn update_range(call: &mut Call<'_>, operation: &mut Operation)
     let is_null = call.arguments.refuse_null(&["zone"]).is_err();
     let zone = if is_null { call.arguments.optional("zone")? } else { Some(call.arguments.required("zone")?) };
     call.finish_arguments()?;
-    operation.set_zone_range(namespace, min, max, zone).await
+    operation.ddl().set_zone_range(namespace, min, max, zone).await
 }
 
 pub(super) async fn configure_balancing(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -42,7 +42,7 @@ pub(super) async fn configure_balancing(call: &mut Call<'_>, operation: &mut Ope
     let is_on = call.arguments.optional("enableBalancing")?;
     call.finish_arguments()?;
     let is_on = is_on.ok_or_else(|| call.arguments.missing("enableBalancing"))?;
-    operation.set_collection_balancing(namespace, is_on).await
+    operation.ddl().set_collection_balancing(namespace, is_on).await
 }
 
 /// A restore may place only what it is loading.
@@ -68,10 +68,11 @@ pub(super) async fn update_collections(
     let (mut matched, mut modified) = (0, 0);
     for (namespace, is_off) in changes.ok_or_else(other)? {
         let is_sharded =
-            operation.describe_collection(writable(namespace)?).await?.is_some_and(|it| it.shard_key.is_some());
+            operation.ddl().describe_collection(writable(namespace)?).await?.is_some_and(|it| it.shard_key.is_some());
         let change = Change::found(Category::Cluster, call, doc! { "collection": namespace, "noBalance": is_off });
         // Even one that matches nothing needs its receipt.
-        let is_modified = change.around(Box::pin(operation.update_collection_balancing(namespace, !is_off))).await?;
+        let is_modified =
+            change.around(Box::pin(operation.ddl().update_collection_balancing(namespace, !is_off))).await?;
         matched += u64::from(is_sharded || is_modified);
         modified += u64::from(is_modified);
     }

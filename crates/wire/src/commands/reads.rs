@@ -60,8 +60,8 @@ async fn check_kept(operation: &mut Operation, namespace: &str) -> Result<()> {
         _ => return Ok(()),
     };
     // What was stored under such a name before it was reserved is read as anything else is.
-    let is_stored = Box::pin(operation.describe_view(namespace)).await?.is_some()
-        || Box::pin(operation.describe_collection(namespace)).await?.is_some();
+    let is_stored = Box::pin(operation.ddl().describe_view(namespace)).await?.is_some()
+        || Box::pin(operation.ddl().describe_collection(namespace)).await?.is_some();
     if is_stored { Ok(()) } else { Err(refusal.into()) }
 }
 

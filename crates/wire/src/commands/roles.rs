@@ -23,7 +23,7 @@ pub(super) async fn create_role(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let role = call.worker().new_role(name, privileges, find_roles(operation, &inherited).await?.0);
     role.check()?;
-    operation.create_role(role, room(call)).await
+    operation.access().create_role(role, room(call)).await
 }
 
 pub(super) async fn update_role(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -77,7 +77,7 @@ pub(super) async fn change_inherited(call: &mut Call<'_>, operation: &mut Operat
 pub(super) async fn drop_role(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = subject(call)?;
     call.finish_arguments()?;
-    match operation.drop_roles(std::slice::from_ref(&name)).await? {
+    match operation.access().drop_roles(std::slice::from_ref(&name)).await? {
         0 => Err(not_found(&name).into()),
         _ => Ok(()),
     }
@@ -85,8 +85,8 @@ pub(super) async fn drop_role(call: &mut Call<'_>, operation: &mut Operation) ->
 
 pub(super) async fn drop_all_roles(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    let names = custom_names(&operation.list_roles([call.database.to_owned()].into()).await?, call.database);
-    call.reply.count("n", operation.drop_roles(&names).await?);
+    let names = custom_names(&operation.access().list_roles([call.database.to_owned()].into()).await?, call.database);
+    call.reply.count("n", operation.access().drop_roles(&names).await?);
     Ok(())
 }
 
@@ -98,7 +98,7 @@ pub(super) async fn roles_info(call: &mut Call<'_>, operation: &mut Operation) -
     call.finish_arguments()?;
     let (names, known) = if wants_all {
         call.require(|user| user.may(Action::ViewRole, call.database))?;
-        let known = operation.list_roles([call.database.to_owned()].into()).await?;
+        let known = operation.access().list_roles([call.database.to_owned()].into()).await?;
         let mut names = custom_names(&known, call.database);
         names.extend(Role::all_in(call.database).filter(|_| shows_built_in).map(|role| role.name));
         (names, known)
@@ -107,7 +107,7 @@ pub(super) async fn roles_info(call: &mut Call<'_>, operation: &mut Operation) -
         for name in &names {
             call.require(|user| user.may(Action::ViewRole, &name.database) || user.has_role(name))?;
         }
-        let known = operation.list_roles(databases_of(&names)).await?;
+        let known = operation.access().list_roles(databases_of(&names)).await?;
         (names, known)
     };
     let mut found = LongReply::new(call);
@@ -151,12 +151,12 @@ async fn change_role(
     change: impl Fn(&mut CustomRole),
 ) -> Result<()> {
     loop {
-        let known = operation.list_roles([name.database.clone()].into()).await?;
+        let known = operation.access().list_roles([name.database.clone()].into()).await?;
         let before = known.custom_role(name).ok_or_else(|| not_found(name))?;
         let mut role = before.clone();
         change(&mut role);
         role.check()?;
-        if operation.replace_role(before, role, room(call)).await? {
+        if operation.access().replace_role(before, role, room(call)).await? {
             return Ok(());
         }
     }
@@ -164,7 +164,7 @@ async fn change_role(
 
 /// The roles, each once, and what they were found among.
 pub(super) async fn find_roles(operation: &mut Operation, names: &[RoleName]) -> Result<(Vec<Role>, Principals)> {
-    let (known, mut seen) = (operation.list_roles(databases_of(names)).await?, BTreeSet::new());
+    let (known, mut seen) = (operation.access().list_roles(databases_of(names)).await?, BTreeSet::new());
     let roles = names.iter().filter(|name| seen.insert(*name)).map(|name| known.role(name));
     Ok((roles.collect::<Result<_, _>>()?, known))
 }

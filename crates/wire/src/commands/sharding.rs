@@ -32,9 +32,9 @@ pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) ->
     };
     let members = members.split(',').map(str::to_owned).collect();
     if accepts_loss {
-        operation.add_group_again(name, members).await?;
+        operation.ddl().add_group_again(name, members).await?;
     } else {
-        operation.add_group(name, members).await?;
+        operation.ddl().add_group(name, members).await?;
     }
     call.reply.string("shardAdded", name);
     Ok(())
@@ -44,9 +44,9 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let shards = config::shards(operation).await?;
     call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
-    let groups = operation.list_groups().await?;
+    let groups = operation.ddl().list_groups().await?;
     let mut losses = RawDocumentBuf::new();
-    for (name, count) in operation.loss_counts() {
+    for (name, count) in operation.ddl().loss_counts() {
         losses.append(bson::raw::CString::try_from(name).map_err(Error::from)?, i64::from(count));
     }
     if !losses.is_empty() {
@@ -56,7 +56,7 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     if !joining.is_empty() {
         call.reply.array("joining", joining.iter().map(|group| group.name.as_str()), Writer::string);
     }
-    let removed = operation.removed_groups();
+    let removed = operation.ddl().removed_groups();
     if !removed.is_empty() {
         call.reply.array("removed", removed.iter().map(String::as_str), Writer::string);
     }
@@ -83,7 +83,7 @@ pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operat
     // A hashed key is spread over every group at once.
     call.arguments.ignore::<u64>(&["numInitialChunks"])?;
     call.finish_arguments()?;
-    operation.shard_collection(namespace, key, unique).await?;
+    operation.ddl().shard_collection(namespace, key, unique).await?;
     call.reply.string("collectionsharded", namespace);
     Ok(())
 }
@@ -94,8 +94,8 @@ pub(super) async fn split(call: &mut Call<'_>, operation: &mut Operation) -> Res
     let middle = call.arguments.optional("middle")?;
     call.finish_arguments()?;
     match (middle, range) {
-        (Some(middle), _) => operation.split(namespace, middle).await,
-        (None, range) => operation.halve(namespace, range.ok_or_else(|| call.arguments.missing("middle"))?).await,
+        (Some(middle), _) => operation.ddl().split(namespace, middle).await,
+        (None, range) => operation.ddl().halve(namespace, range.ok_or_else(|| call.arguments.missing("middle"))?).await,
     }
 }
 
@@ -151,9 +151,9 @@ async fn move_to(call: &mut Call<'_>, operation: &mut Operation, range: RangeCho
     call.arguments.ignore::<RawBsonRef>(MOVE_TUNING)?;
     call.finish_arguments()?;
     let began = call.worker().now().instant;
-    operation.move_range(namespace, range, group).await?;
+    operation.ddl().move_range(namespace, range, group).await?;
     if waits {
-        operation.wait_for_orphans(namespace).await?;
+        operation.ddl().wait_for_orphans(namespace).await?;
     }
     call.reply.count("millis", (call.worker().now().instant - began).as_millis() as u64);
     Ok(())
@@ -164,14 +164,14 @@ pub(super) async fn move_primary(call: &mut Call<'_>, operation: &mut Operation)
     let (database, group) = (call.subject()?, call.arguments.required("to")?);
     check_database(database)?;
     call.finish_arguments()?;
-    operation.move_unsharded(database, group).await
+    operation.ddl().move_unsharded(database, group).await
 }
 
 /// `{abortMove: "db.collection"}` stops all the collection's moves whose ranges have not been handed over.
 pub(super) async fn abort_move(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = writable(call.subject()?)?;
     call.finish_arguments()?;
-    let aborted = operation.abort_move(namespace).await?;
+    let aborted = operation.ddl().abort_move(namespace).await?;
     call.reply.boolean("aborted", aborted);
     Ok(())
 }
@@ -183,7 +183,7 @@ pub(super) async fn locate(call: &mut Call<'_>, operation: &mut Operation) -> Re
     call.finish_arguments()?;
     // Ranges are split at documents' keys, which could be found by halving.
     call.require(|user| user.may_on(Action::Read, &namespace) || user.may_on_cluster(Action::Monitor))?;
-    let groups = operation.locate(&namespace, &keys).await?;
+    let groups = operation.ddl().locate(&namespace, &keys).await?;
     call.reply.array("groups", groups.iter().map(String::as_str), Writer::string);
     Ok(())
 }

@@ -30,21 +30,21 @@ pub(crate) async fn define(
 ) -> Result<()> {
     if let Some(follower) = call.options.follower {
         call.require(|user| user.may_on_cluster(Action::Restore))?;
-        operation.write_as(Writer::Follower(follower));
+        operation.admin().write_as(Writer::Follower(follower));
         return handler(call, operation).await;
     }
     // This is how a cluster that has handed over is emptied, to follow its successor.
     if call.name == "dropDatabase"
-        && let mode @ ClusterMode { kind: ModeKind::Stopped, .. } = operation.current_mode().await?
+        && let mode @ ClusterMode { kind: ModeKind::Stopped, .. } = operation.admin().current_mode().await?
     {
-        operation.note_emptying(mode).await?;
+        operation.admin().note_emptying(mode).await?;
         return handler(call, operation).await;
     }
-    operation.write_as(Writer::Client);
+    operation.admin().write_as(Writer::Client);
     handler(call, operation).await?;
     // Another router may have finished the change after the writes were stopped, and so too late for the standby.
     if !call.options.in_transaction {
-        operation.current_mode().await?.admit(Writer::Client)?;
+        operation.admin().current_mode().await?.admit(Writer::Client)?;
     }
     Ok(())
 }
@@ -65,7 +65,7 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     status.source.into_iter().for_each(|hosts| _ = call.reply.string("source", &hosts));
     status.emptied_after.into_iter().for_each(|time| _ = call.reply.fields(&rawdoc! { "emptiedAfter": time }));
     if counts_damage {
-        call.reply.long("damage", operation.count_damage().await?.cast_signed());
+        call.reply.long("damage", operation.admin().count_damage().await?.cast_signed());
     }
     Ok(())
 }
@@ -81,7 +81,7 @@ pub(super) async fn change_mode(call: &mut Call<'_>, operation: &mut Operation) 
     if serial <= from || serial - from > i64::MAX.cast_unsigned() / 32 {
         return Err(bad("'serial' must be above 'from', and not by far").into());
     }
-    operation.change_cluster_mode(from, ClusterMode { serial, kind }).await
+    operation.admin().change_cluster_mode(from, ClusterMode { serial, kind }).await
 }
 
 /// `{applyStandbyChanges: 1, follower, keep, forget, documents}`, in a transaction, stores and deletes some of the follower's records, and
@@ -97,7 +97,7 @@ pub(super) async fn apply_changes(call: &mut Call<'_>, operation: &mut Operation
         return Err(Error::new(Code::InvalidOptions, "applyStandbyChanges must be run within a transaction").into());
     }
     // The catalog comes first, so that a follower which has been fenced takes no locks.
-    operation.change_standby_records(follower, &kept, &forgotten).await?;
+    operation.admin().change_standby_records(follower, &kept, &forgotten).await?;
     for (namespace, changes) in by_collection(&documents)? {
         operation.replicate(follower, writable(namespace)?, changes).await?;
     }
@@ -126,7 +126,7 @@ fn by_collection(documents: &[Document]) -> Result<BTreeMap<&str, Vec<SourceChan
 pub(super) async fn list_records(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (prefix, after) = (call.subject()?, call.arguments.optional("after")?);
     call.finish_arguments()?;
-    let page = operation.list_standby_records(prefix, after.unwrap_or("")).await?;
+    let page = operation.admin().list_standby_records(prefix, after.unwrap_or("")).await?;
     call.reply.array("documents", page.iter().map(|record| &record[..]), crate::writer::Writer::document);
     Ok(())
 }
@@ -138,7 +138,7 @@ pub(super) async fn merge_outcomes(call: &mut Call<'_>, operation: &mut Operatio
     if call.options.transaction_number.is_some() {
         return Err(Error::new(Code::InvalidOptions, "mergeStandbyOutcomes takes no transaction number").into());
     }
-    operation.merge_standby_outcomes(follower, documents).await
+    operation.admin().merge_standby_outcomes(follower, documents).await
 }
 
 /// `{settleStandbyOutcomes: "copy", follower}` makes the outcomes that came with that copy certain, and deletes those of earlier copies. It
@@ -147,7 +147,7 @@ pub(super) async fn settle_outcomes(call: &mut Call<'_>, operation: &mut Operati
     let (copy, follower) = (call.subject()?, call.arguments.required("follower")?);
     let after = call.arguments.optional("resume")?;
     call.finish_arguments()?;
-    if let Some(last) = operation.settle_standby_outcomes(follower, copy, after.unwrap_or("")).await? {
+    if let Some(last) = operation.admin().settle_standby_outcomes(follower, copy, after.unwrap_or("")).await? {
         call.reply.string("resume", &last);
     }
     Ok(())

@@ -56,7 +56,7 @@ pub(super) async fn coll_stats_stage(
     let latency = latency.map(|it| latency_stats(call, &namespace, options.nested("latencyStats", it)?)).transpose()?;
     options.finish()?;
     if latency.is_some() && scale.is_none() && !wants_count {
-        operation.describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+        operation.ddl().describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
         return Ok(Vec::from_iter(latency));
     }
     let (collection, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
@@ -106,9 +106,11 @@ pub(super) async fn index_stats_stage(
     options: Arguments<'_>,
 ) -> Result<Vec<RawDocumentBuf>> {
     options.finish()?;
-    let Some(collection) = operation.describe_collection(&call.namespace()?).await? else { return Ok(Vec::new()) };
+    let Some(collection) = operation.ddl().describe_collection(&call.namespace()?).await? else {
+        return Ok(Vec::new());
+    };
     let mut documents = Vec::new();
-    for size in operation.measure(&collection).await? {
+    for size in operation.admin().measure(&collection).await? {
         let since = bson::DateTime::from_millis(size.counted_since.to_unix().as_millis() as i64);
         let indexes = collection.indexes.iter().zip(&collection.global_states);
         for (((spec, global), (name, _)), uses) in indexes.zip(size.indexes).zip(size.uses) {
@@ -132,7 +134,7 @@ pub(super) async fn distribution_stage(
 ) -> Result<Vec<RawDocumentBuf>> {
     options.finish()?;
     let mut documents = Vec::new();
-    for (collection, sizes) in operation.figures(Extent::Sharded).await?.collections {
+    for (collection, sizes) in operation.admin().figures(Extent::Sharded).await?.collections {
         let shards = by_group(sizes).into_iter().map(|(group, Figures { count, data, .. })| {
             rawdoc! { "shardName": group, "numOwnedDocuments": number(count), "ownedSizeBytes": number(data) }
         });
@@ -149,7 +151,7 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     let scale = read_scale(&mut call.arguments)?;
     call.arguments.ignore::<LooseBool>(&["freeStorage"])?;
     call.finish_arguments()?;
-    let Measured { collections, views } = operation.figures(Extent::Database(call.database)).await?;
+    let Measured { collections, views } = operation.admin().figures(Extent::Database(call.database)).await?;
     let (collections, sizes): (Vec<_>, Vec<_>) = collections.into_iter().unzip();
     let total = sizes.into_iter().flat_map(by_group).fold(Figures::default(), |sum, (_, part)| sum.plus(&part));
     let scaled = |bytes: u64| bytes as f64 / scale as f64;
@@ -172,8 +174,8 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
 /// A database's entry in `listDatabases`.
 pub(super) async fn database_entry(operation: &mut Operation, name: &str) -> Result<RawDocumentBuf> {
     let mut by_group = Vec::new();
-    for collection in operation.list_collections(Some(name)).await? {
-        for size in operation.measure(&collection).await? {
+    for collection in operation.ddl().list_collections(Some(name)).await? {
+        for size in operation.admin().measure(&collection).await? {
             add_to(&mut by_group, &size.group, size.documents + size.indexes.iter().map(|(_, it)| it).sum::<u64>());
         }
     }
@@ -198,12 +200,13 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     if only_digests {
         // A guess at the documents can be tested against it.
         call.require(|_| tries_validator)?;
-        let digest = operation.digest(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+        let digest = operation.admin().digest(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
         call.reply
             .fields(&rawdoc! { "ns": namespace, "nrecords": number(digest.documents), "digest": digest.to_string() });
         return Ok(());
     }
-    let mut found = operation.validate(&namespace, tries_validator).await?.ok_or_else(|| not_found(&namespace))?;
+    let mut found =
+        operation.admin().validate(&namespace, tries_validator).await?.ok_or_else(|| not_found(&namespace))?;
     if found.noncompliant > 0 {
         found.warnings.push("Detected one or more documents not compliant with the collection's schema.".to_owned());
     }
@@ -229,8 +232,10 @@ async fn measure(
     operation: &mut Operation,
     namespace: &str,
 ) -> Result<Option<(CollectionInfo, Vec<(String, Figures)>)>> {
-    while operation.describe_collection(namespace).await?.is_some() {
-        if let Some((collection, sizes)) = operation.figures(Extent::Collection(namespace)).await?.collections.pop() {
+    while operation.ddl().describe_collection(namespace).await?.is_some() {
+        if let Some((collection, sizes)) =
+            operation.admin().figures(Extent::Collection(namespace)).await?.collections.pop()
+        {
             return Ok(Some((collection, by_group(sizes))));
         }
     }

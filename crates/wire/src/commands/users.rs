@@ -24,7 +24,7 @@ pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let (roles, _) = find_roles(operation, &roles).await?;
     let user = User { roles, custom_data, ..call.worker().new_user(name, verifier) };
-    operation.create_user(user, room(call)).await
+    operation.access().create_user(user, room(call)).await
 }
 
 /// There is no limit for one who could become `root`, as a restore can.
@@ -74,7 +74,7 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
         }
         Ok(())
     };
-    operation.change_user(&name, room(call), change).await
+    operation.access().change_user(&name, room(call), change).await
 }
 
 /// `grantRolesToUser` and `revokeRolesFromUser`, which need no right to the user's own database.
@@ -90,13 +90,13 @@ pub(super) async fn change_roles(call: &mut Call<'_>, operation: &mut Operation)
         }
         check_count(user.roles.len())
     };
-    operation.change_user(&name, room(call), change).await
+    operation.access().change_user(&name, room(call), change).await
 }
 
 pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = subject(call)?;
     call.finish_arguments()?;
-    match operation.drop_users(std::slice::from_ref(&name)).await? {
+    match operation.access().drop_users(std::slice::from_ref(&name)).await? {
         0 => Err(Error::new(Code::UserNotFound, format!("User '{name}' not found")).into()),
         _ => Ok(()),
     }
@@ -104,8 +104,9 @@ pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) ->
 
 pub(super) async fn drop_all_users(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
-    let names: Vec<_> = operation.list_users(Some(call.database)).await?.into_iter().map(|user| user.name).collect();
-    call.reply.count("n", operation.drop_users(&names).await?);
+    let names: Vec<_> =
+        operation.access().list_users(Some(call.database)).await?.into_iter().map(|user| user.name).collect();
+    call.reply.count("n", operation.access().drop_users(&names).await?);
     Ok(())
 }
 
@@ -135,11 +136,11 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
     match subject {
         RawBsonRef::Document(all) if all.get_bool("forAllDBs").unwrap_or(false) => {
             call.require(|user| user.may_on_any_database(Action::ViewUser))?;
-            users = operation.list_users(None).await?;
+            users = operation.access().list_users(None).await?;
         }
         _ if call.subject::<i64>() == Ok(1) => {
             call.require(|user| user.may(Action::ViewUser, call.database))?;
-            users = operation.list_users(Some(call.database)).await?;
+            users = operation.access().list_users(Some(call.database)).await?;
         }
         _ => names = one_or_many(call, subject, "user")?,
     }
@@ -150,7 +151,7 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
     for (user, database) in names {
         let name = UserName::new(user, database);
         call.require(|user| user.may(Action::ViewUser, database) || user.name == name && !shows_credentials)?;
-        if let Some(user) = operation.find_user(&name).await? {
+        if let Some(user) = operation.access().find_user(&name).await? {
             offer(user).await?;
         }
     }

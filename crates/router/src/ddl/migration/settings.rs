@@ -5,9 +5,9 @@ use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Timestamp, VersionGate};
 
-use crate::ddl::{ActiveWindow, Ddl};
+use crate::ddl::{ActiveWindow, Ddl, DdlCommand};
 use crate::error::{Cause, Result};
-use crate::operation::{Operation, perform};
+use crate::operation::perform;
 use crate::routing::catalog_update;
 
 const RANGE_MIB_DEFAULT: u32 = 64;
@@ -38,9 +38,9 @@ impl BalancerSettings {
     }
 }
 
-impl Operation {
+impl DdlCommand<'_> {
     pub async fn balancer_settings(&mut self) -> Result<BalancerSettings> {
-        perform!(self, Ddl::of(&self.worker).balancer_settings())
+        perform!(self.operation, self.worker().balancer_settings())
     }
 
     /// Stopping calls off the balancer's moves, and returns once no more can finish.
@@ -80,8 +80,9 @@ impl Operation {
         if let Some(window) = active_window {
             fields.append(cstr!("activeWindow"), window.map_or(RawBson::Null, |window| window.to_document().into()));
         }
-        perform!(self, async {
-            if active_window.is_some() && !VersionGate::ACTIVE_WINDOWS.is_open_at(self.worker.cluster_version().await?)
+        perform!(self.operation, async {
+            if active_window.is_some()
+                && !VersionGate::ACTIVE_WINDOWS.is_open_at(self.operation.worker.cluster_version().await?)
             {
                 return Err(Cause::new(
                     Code::IllegalOperation,
@@ -93,7 +94,7 @@ impl Operation {
                 return Err(Cause::new(Code::BadValue, message));
             }
             let change = catalog_update(rawdoc! { "_id": "balancer" }, rawdoc! { "$set": fields }, true);
-            self.write_catalog_once(SystemCollection::Settings, change).await
+            self.operation.write_catalog_once(SystemCollection::Settings, change).await
         })?;
         if stopped != Some(true) {
             return Ok(());

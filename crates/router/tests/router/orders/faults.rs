@@ -71,8 +71,11 @@ impl Faults {
         cluster.paused.take_if(|_| self.paused_until <= now);
         cluster.busy.take_if(|_| self.busy_until <= now);
         for router in if self.stops_removed { 0..ROUTERS } else { 0..0 } {
-            let Some(Ok(operation)) = cluster.worker(router).begin(Default::default()).now_or_never() else { continue };
-            self.stopped.extend(operation.removed_groups().iter().map(|name| GroupId(name[1..].parse().unwrap())));
+            let Some(Ok(mut operation)) = cluster.worker(router).begin(Default::default()).now_or_never() else {
+                continue;
+            };
+            self.stopped
+                .extend(operation.ddl().removed_groups().iter().map(|name| GroupId(name[1..].parse().unwrap())));
         }
         let elected = self.electing_until.extract_if(.., |_, until| *until <= now);
         elected.for_each(|(group, _)| cluster.elect(group));

@@ -43,7 +43,7 @@ impl Sending {
             Command::Write { is_retryable: true, .. } => client.retryable(self.id),
             Command::Snapshot(_) => snapshot(None),
             Command::SnapshotAgain(_, time) => snapshot(Some(time)),
-            Command::Backup => snapshot(Some(client.begin().await?.hold_snapshot().await?)),
+            Command::Backup => snapshot(Some(client.begin().await?.admin().hold_snapshot().await?)),
             _ => client.clone(),
         };
         let mut operation = client.begin().await?;
@@ -130,16 +130,20 @@ impl Sending {
             Command::Join(name, other) => Answer::Counts(aggregate(it, name, join(other)).await?),
             Command::Backup => back_up(it).await?,
             Command::Figures(name) => {
-                let measured =
-                    it.figures(name.map_or(Extent::Database("d"), |name| Extent::Collection(NAMES[name]))).await?;
+                let measured = it
+                    .admin()
+                    .figures(name.map_or(Extent::Database("d"), |name| Extent::Collection(NAMES[name])))
+                    .await?;
                 let size = |(info, sizes): &(CollectionInfo, Vec<GroupSize>)| {
                     Some((name_of(info)?, sizes.iter().map(|size| size.tally.documents as usize).sum()))
                 };
                 Answer::Sizes(measured.collections.iter().filter_map(size).collect())
             }
-            Command::Create(name) => Answer::Number(it.create_collection(NAMES[name]).await?.into()),
-            Command::List => Answer::Names(it.list_collections(Some("d")).await?.iter().filter_map(name_of).collect()),
-            Command::Describe(name) => match it.describe_collection(NAMES[name]).await? {
+            Command::Create(name) => Answer::Number(it.ddl().create_collection(NAMES[name]).await?.into()),
+            Command::List => {
+                Answer::Names(it.ddl().list_collections(Some("d")).await?.iter().filter_map(name_of).collect())
+            }
+            Command::Describe(name) => match it.ddl().describe_collection(NAMES[name]).await? {
                 None => Answer::Refused(Code::NamespaceNotFound.0),
                 Some(info) => {
                     let has = |name| info.indexes.iter().any(|spec| trusted(spec).get_str("name").unwrap() == name);
@@ -154,13 +158,15 @@ impl Sending {
 
     async fn change(&self, it: &mut Operation) -> Result<()> {
         match self.command {
-            Command::Drop(name) => it.drop_collection(NAMES[name]).await.map(drop),
-            Command::DropDatabase(name) => it.drop_database(&NAMES[name][..1]).await.map(drop),
-            Command::Rename { from, to, replaces } => it.rename_collection(NAMES[from], NAMES[to], replaces).await,
+            Command::Drop(name) => it.ddl().drop_collection(NAMES[name]).await.map(drop),
+            Command::DropDatabase(name) => it.ddl().drop_database(&NAMES[name][..1]).await.map(drop),
+            Command::Rename { from, to, replaces } => {
+                it.ddl().rename_collection(NAMES[from], NAMES[to], replaces).await
+            }
             Command::DefineView { name, source, least, replaces } => {
                 let stages = vec![bytes(rawdoc! { "$match": { "n": { "$gte": least } } })];
                 let change = if replaces { ViewChange::Replace } else { ViewChange::Create };
-                it.define_view(NAMES[name], View::new(short(source), stages), change).await
+                it.ddl().define_view(NAMES[name], View::new(short(source), stages), change).await
             }
             Command::Switch { name, feature, is_on } => switch(it, NAMES[name], feature, is_on).await,
             Command::Shard { name, is_hashed, is_unique } => {
@@ -169,23 +175,23 @@ impl Sending {
                 } else {
                     rawdoc! { "k": 1 }
                 };
-                it.shard_collection(NAMES[name], bytes(key), is_unique && !is_hashed).await.map(drop)
+                it.ddl().shard_collection(NAMES[name], bytes(key), is_unique && !is_hashed).await.map(drop)
             }
             Command::UniqueIndex { name, is_on: true } => {
                 let spec = rawdoc! { "key": { "k": 1 }, "name": "k_1", "unique": true };
-                it.create_indexes(NAMES[name], vec![bytes(spec)]).await.map(drop)
+                it.ddl().create_indexes(NAMES[name], vec![bytes(spec)]).await.map(drop)
             }
             Command::UniqueIndex { name, .. } => {
-                it.drop_indexes(NAMES[name], IndexChoice::Names(vec!["k_1".into()])).await.map(drop)
+                it.ddl().drop_indexes(NAMES[name], IndexChoice::Names(vec!["k_1".into()])).await.map(drop)
             }
-            Command::Split { name, key } => it.split(NAMES[name], bytes(rawdoc! { "k": key })).await.map(drop),
+            Command::Split { name, key } => it.ddl().split(NAMES[name], bytes(rawdoc! { "k": key })).await.map(drop),
             Command::Move { name, key, group } => {
                 let range =
                     key.map_or(RangeChoice::Everything, |key| RangeChoice::Holding(bytes(rawdoc! { "k": key })));
-                it.move_range(NAMES[name], range, &format!("g{group}")).await.map(drop)
+                it.ddl().move_range(NAMES[name], range, &format!("g{group}")).await.map(drop)
             }
-            Command::AbortMove(name) => it.abort_move(NAMES[name]).await.map(drop),
-            Command::RemoveGroup(group) => it.remove_group(&format!("g{group}")).await.map(drop),
+            Command::AbortMove(name) => it.ddl().abort_move(NAMES[name]).await.map(drop),
+            Command::RemoveGroup(group) => it.balancer().remove_group(&format!("g{group}")).await.map(drop),
             _ => unreachable!(),
         }
     }
@@ -208,11 +214,11 @@ impl Sending {
 
 /// Once all is calm, a collection's indexes and tallies agree with its documents, and a unique index is enforced.
 pub(super) async fn check_soundness(it: &mut Operation, name: Name) -> Result<()> {
-    let Ok(Some(info)) = it.describe_collection(NAMES[name]).await else { return Ok(()) };
+    let Ok(Some(info)) = it.ddl().describe_collection(NAMES[name]).await else { return Ok(()) };
     switch(it, NAMES[name], Feature::Expiry, false).await?;
-    let found = it.validate(NAMES[name], false).await?.unwrap();
+    let found = it.admin().validate(NAMES[name], false).await?.unwrap();
     assert_eq!(found.errors, [""; 0]);
-    assert_eq!(it.tally(&info).await?.iter().map(|size| size.tally.documents).sum::<u64>(), found.documents);
+    assert_eq!(it.admin().tally(&info).await?.iter().map(|size| size.tally.documents).sum::<u64>(), found.documents);
     let is_unique = info.indexes.iter().any(|spec| trusted(spec).get_bool("unique").is_ok());
     let keys = it.distinct(NAMES[name], "k", query(rawdoc! {})).await?.into_iter().count() as u64;
     assert!(!is_unique || keys == found.documents);
@@ -258,10 +264,10 @@ async fn switch(it: &mut Operation, namespace: &str, feature: Feature, is_on: bo
                 rawdoc! {}
             };
             let options = bytes(rawdoc! { "validator": validator });
-            return it.modify_collection(namespace, Modification { options, index: None }).await.map(drop);
+            return it.ddl().modify_collection(namespace, Modification { options, index: None }).await.map(drop);
         }
         _ if !is_on => {
-            return match it.drop_indexes(namespace, IndexChoice::Names(vec![name.into()])).await {
+            return match it.ddl().drop_indexes(namespace, IndexChoice::Names(vec![name.into()])).await {
                 Err(error) if error.cause.code != Code::IndexNotFound => Err(error),
                 _ => Ok(()),
             };
@@ -271,7 +277,7 @@ async fn switch(it: &mut Operation, namespace: &str, feature: Feature, is_on: bo
             rawdoc! { "key": { "at": 1 }, "name": name, "expireAfterSeconds": 1, "partialFilterExpression": { "v": 0 } }
         }
     };
-    it.create_indexes(namespace, vec![bytes(spec)]).await.map(drop)
+    it.ddl().create_indexes(namespace, vec![bytes(spec)]).await.map(drop)
 }
 
 /// By the shard key, so that each search goes to one group.
@@ -291,13 +297,13 @@ fn join(other: Name) -> Vec<RawDocumentBuf> {
 
 async fn back_up(it: &mut Operation) -> Result<Answer> {
     let mut each = Vec::new();
-    for info in it.list_snapshot().await?.collections {
+    for info in it.admin().list_snapshot().await?.collections {
         let mut documents = Vec::new();
         for group in info.ranges.iter().map(|range| &range.group).collect::<BTreeSet<_>>() {
-            let mut page = it.read_snapshot(&info.namespace, group, None).await?;
+            let mut page = it.admin().read_snapshot(&info.namespace, group, None).await?;
             documents.append(&mut page.documents);
             while page.resume.is_some() {
-                page = it.read_snapshot(&info.namespace, group, page.resume).await?;
+                page = it.admin().read_snapshot(&info.namespace, group, page.resume).await?;
                 documents.append(&mut page.documents);
             }
         }
