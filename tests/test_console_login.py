@@ -47,6 +47,8 @@ def test_only_a_current_password_with_the_right_role_gets_in(guarded, admin):
     assert {code(login) for login in ("admin:wrong", "admin:", "nobody:x", "clerk:clerk's", "", ":", "/:\0")} == {401}
     assert (code(":".join(ADMIN)), code("test/clerk:clerk's")) == (200, 403)
 
+    assert (code(":".join(ADMIN), "/api/moves"), code("test/clerk:clerk's", "/api/moves")) == (200, 403)
+
     admin.admin.command("createUser", "watcher", pwd="première:passe", roles=["clusterMonitor"])
     assert code("watcher:première:passe") == 200
     cluster = {"Waybill-Cluster": router_cluster(guarded)}

@@ -186,6 +186,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Moves keep their progress](moves-keep-their-progress.md) | 2027-01-08 | current |
 | [Upserts that search at length](upserts-that-search-at-length.md) | 2027-01-08 | current |
 | [Keys under a collation](keys-under-a-collation.md) | 2027-01-09 | current |
+| [A jumbo range is a value that the balancer has weighed](jumbo-ranges.md) | 2027-01-10 | current |
 | [Moves and resyncs that give way to commits](copies-that-give-way.md) | 2027-01-10 | current |
 
 ## Speed

@@ -3,13 +3,13 @@
 //! Each collection is evened out by itself. That evens out the total too, and spreads each collection's traffic.
 //! A group that is *spared* counts as holding more than it does, and so ends with a small share.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use bson::{RawBsonRef, RawDocumentBuf, cstr, rawdoc};
+use bson::RawBsonRef;
 use waybill_document::{KeyPattern, Result, trusted};
 use waybill_protocol::{Document, GroupId, KeySpan, Sample};
 
-use crate::fields::{number, owned, shared};
 use crate::layout::{bound, fits_in_entry, place_of};
 use crate::{CollectionEntry, Layout, RangeChoice, ZonePart};
 
@@ -66,42 +66,6 @@ impl Shift {
             bytes: Some(bytes),
             draining: false,
             bytes_max: (most - least) * 7 / 8,
-        })
-    }
-}
-
-/// A group that has too much of a collection, and no range whose move would help, since one key is never divided.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Jumbo {
-    pub group: GroupId,
-    /// The group held this much then.
-    pub bytes: u64,
-    /// The shift's, which no cut was under.
-    pub bytes_max: u64,
-    /// Its heaviest shard key is absent if that is too long to store.
-    pub key: Option<Document>,
-}
-
-impl Jumbo {
-    /// Whether another search would find nothing either. `lead` is how far the group is ahead of the emptiest.
-    pub fn still_holds(&self, bytes: u64, lead: u64) -> bool {
-        bytes.abs_diff(self.bytes) <= self.bytes / 16 && lead * 3 / 4 <= self.bytes_max
-    }
-
-    pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        let mut document =
-            rawdoc! { "group": i64::from(self.group.0), "bytes": self.bytes as i64, "bytesMax": self.bytes_max as i64 };
-        self.key.iter().for_each(|key| document.append(cstr!("key"), owned(key)));
-        document
-    }
-
-    pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
-        let document = value.as_document()?;
-        Some(Self {
-            group: GroupId(number(document, "group").ok()?),
-            bytes: number(document, "bytes").ok()?,
-            bytes_max: number(document, "bytesMax").ok()?,
-            key: document.get_document("key").ok().map(shared),
         })
     }
 }
@@ -195,6 +159,18 @@ impl Layout {
         Ok(heaviest.map(|(key, _)| key).filter(|key| fits_in_entry(trusted(key))))
     }
 
+    /// The values whose samples weigh more than `weight`, heaviest first. Any that is too long to store is left out.
+    pub fn keys_heavier_than(&self, samples: &[Sample], weight: u64) -> Result<Vec<Document>> {
+        let mut heavy = Vec::from_iter(self.weigh(samples)?.0.into_values());
+        heavy.retain(|(key, own)| *own > weight && fits_in_entry(trusted(key)));
+        heavy.sort_by_key(|(_, own)| Reverse(*own));
+        Ok(heavy.into_iter().map(|(key, _)| key).collect())
+    }
+
+    pub fn weight_within(&self, keys: &KeySpan, samples: &[Sample]) -> Result<u64> {
+        Ok(self.weigh(samples)?.between(&keys.start, keys.end.as_ref()).iter().map(|(_, weight)| weight).sum())
+    }
+
     /// Where to split those of a group's ranges that hold more than `bytes_max`, into pieces of about half that.
     pub fn split_points(&self, group: GroupId, samples: &[Sample], bytes_max: u64) -> Result<Vec<Document>> {
         let (weights, starts, mut points) = (self.weigh(samples)?, self.encoded_starts()?, Vec::new());
@@ -281,6 +257,7 @@ impl Weights {
 
 #[cfg(test)]
 mod tests {
+    use bson::rawdoc;
     use waybill_protocol::{CollectionId, Timestamp};
 
     use super::*;

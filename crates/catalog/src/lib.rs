@@ -17,6 +17,7 @@ mod forgotten;
 mod global;
 mod group;
 mod indexes;
+mod jumbo;
 mod key_zones;
 mod layout;
 mod lists;
@@ -39,7 +40,7 @@ pub use access::{
     ADMIN_DATABASE, Action, CustomRole, Inherited, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User,
     UserName,
 };
-pub use balance::{Cut, Jumbo, Run, Shift};
+pub use balance::{Cut, Run, Shift};
 pub use binding::{Binding, natural_direction};
 pub use buckets::Buckets;
 pub use claim_replicas::{ClaimPlacement, GroupConditions};
@@ -48,6 +49,7 @@ pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
 pub use group::{GroupEntry, Standing};
 pub use indexes::{IndexChoice, IndexEntry, missing_uniqueness};
+pub use jumbo::{HeavyKey, Jumbo, JumboRange, JumboReason};
 pub use key_zones::{Misplaced, ZoneHeirs, ZoneMap, ZonePart, ZoneRange, may_share_values};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;

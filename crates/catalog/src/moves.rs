@@ -17,7 +17,7 @@ use waybill_protocol::{
 };
 
 use crate::fields::{array_of, group_id, list, list_if_any, malformed, number, owned, shared};
-use crate::{CollectionEntry, Jumbo, Layout, RangeChoice, Stage};
+use crate::{CollectionEntry, HeavyKey, Jumbo, Layout, RangeChoice, Stage};
 
 /// A read from before the oldest past move fails, so each is kept for as long as groups keep versions for a cursor.
 const PAST_KEPT_FOR: Duration = Duration::from_secs(48 * 60 * 60);
@@ -49,6 +49,8 @@ pub struct Moves {
     pub spared: Vec<GroupId>,
     /// The groups that the balancer has given up on. Any router can then tell that no move is to come.
     pub jumbos: Vec<Jumbo>,
+    /// The values of the shard key that the balancer has found too large or too busy.
+    pub heavy_keys: Vec<HeavyKey>,
     /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
     pub failure: Option<String>,
     /// The group that it was to leave when it was last renamed, and how often in a row that has been so.
@@ -171,10 +173,6 @@ impl CollectionEntry {
     /// It must then be evened out afresh.
     pub fn sparing(&self, spared: Vec<GroupId>) -> Self {
         Self { moves: Moves { spared, even_over: 0, ..self.moves.clone() }, ..self.revised() }
-    }
-
-    pub fn with_jumbos(&self, jumbos: Vec<Jumbo>) -> Self {
-        Self { moves: Moves { jumbos, ..self.moves.clone() }, ..self.revised() }
     }
 
     pub fn with_failure(&self, failure: String) -> Self {
@@ -317,6 +315,9 @@ impl Moves {
         if !self.jumbos.is_empty() {
             document.append(cstr!("jumbos"), array_of(self.jumbos.iter().map(Jumbo::to_document)));
         }
+        if !self.heavy_keys.is_empty() {
+            document.append(cstr!("heavyKeys"), array_of(self.heavy_keys.iter().map(HeavyKey::to_document)));
+        }
         if self.missed_turns > 0 {
             document.append(cstr!("missedTurns"), i64::from(self.missed_turns));
         }
@@ -361,6 +362,7 @@ impl Moves {
             by_hand_at: number(document, "byHandAt")?,
             spared: list(document, "spared", group_id)?,
             jumbos: list_if_any(document, "jumbos", Jumbo::from_value)?,
+            heavy_keys: list_if_any(document, "heavyKeys", HeavyKey::from_value)?,
             even_over: number(document, "evenOver")?,
             renames_in_drain: document.get_document("renamedInDrain").ok().map(renames).transpose()?,
             failure: document.get_str("failure").ok().map(str::to_owned),

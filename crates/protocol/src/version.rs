@@ -34,7 +34,8 @@ impl VersionGate {
     pub const REQUIRED_LOGINS: Self = Self(32);
     /// No donor keeps a range any more, and a row says that a vouched group's loss of some has been accepted.
     pub const WHOLE_ARRIVALS: Self = Self(32);
-    /// A collection's entry names the groups that the balancer could take no range from.
+    /// A collection's entry names the groups that the balancer could take no range from, and the values of its shard key
+    /// that are too large or too busy. A primary samples requests for those.
     pub const JUMBO_KEYS: Self = Self(32);
     /// Each group keeps a copy of its key zones, and the catalog counts their changes.
     pub const KEY_ZONE_COPIES: Self = Self(32);

@@ -140,9 +140,20 @@ impl KeyPattern {
     /// The bound of a range that would start at this document.
     pub fn bound_of(&self, document: &RawDocument) -> Result<RawDocumentBuf> {
         self.shard_key(document)?;
+        self.bound_of_values(self.fields.iter().map(|field| path::descend(document.into(), &field.path).0.or_null()))
+    }
+
+    /// The same for every match, if the filter gives the whole key.
+    pub fn bound_given_by(&self, filter: &Filter) -> Option<RawDocumentBuf> {
+        let value = |field: &Field| filter.equal_value(&field.path).map(ValueBuf::view).filter(|it| !it.is_array());
+        let values: Vec<_> = self.fields.iter().map(value).collect::<Option<_>>()?;
+        let bound = self.bound_of_values(values.into_iter()).ok()?;
+        self.encode_bound(&bound).is_ok().then_some(bound)
+    }
+
+    fn bound_of_values<'a>(&self, values: impl Iterator<Item = Value<'a>>) -> Result<RawDocumentBuf> {
         let mut bound = crate::value::Writer::new();
-        for field in &self.fields {
-            let value = path::descend(document.into(), &field.path).0.or_null();
+        for (field, value) in self.fields.iter().zip(values) {
             match field.order {
                 Order::Hashed => {
                     let hash = work::bounded(|| Ok(key::hash_encoded(&key::of(value))))?;

@@ -28,6 +28,7 @@ pub enum Transfer {
     FindLostRanges(FindLostRanges),
     AcceptLostRanges(AcceptLostRanges),
     CopyKeyZones(CopyKeyZones),
+    SampleRequests(SampleRequests),
 }
 
 pairs! {
@@ -53,6 +54,9 @@ pairs! {
     FindLostRanges -> Vec<KeySpan> { Reply::Transferred(Transferred::Lost(it)) => it }
     AcceptLostRanges -> () { Reply::Done => () }
     CopyKeyZones -> KeyZones { Reply::Transferred(Transferred::KeyZones(it)) => it }
+    SampleRequests -> (Vec<Sample>, u64) {
+        Reply::Transferred(Transferred::Samples { samples, bytes: requests, .. }) => (samples, requests),
+    }
 }
 
 /// The group keeps this copy unless it has a later one, and answers with whichever it keeps.
@@ -145,6 +149,11 @@ pub struct Survey {
     pub bytes_per_sample: u64,
     pub resume: Option<Bytes>,
 }
+
+/// Starts to sample the shard keys that the collection's requests name. The answer is what has been gathered since it was
+/// last asked, each sample of weight one, and how many requests were looked at. Behind `VersionGate::JUMBO_KEYS`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampleRequests(pub CollectionId);
 
 /// Checks one page of documents against the collection's coming shard key, and lists them by it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ pub struct RangeInfo {
     pub min: Document,
     pub max: Document,
     pub group: String,
+    /// It holds a value of the shard key that is too large or too busy.
+    pub is_jumbo: bool,
 }
 
 /// What there was at one moment, ordered by namespace.
@@ -73,9 +75,15 @@ impl CollectionInfo {
     pub(crate) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
         let built = entry.secondary_indexes().iter().filter(|index| !index.building).map(|index| index.id);
         let index_ids: Vec<_> = std::iter::once(entry.id_index()).chain(built).collect();
+        let jumbos = BTreeSet::from_iter(entry.jumbo_ranges()?.into_iter().filter_map(|it| Some(it.key?.1)));
         let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {
             let max = entry.layout.max_of(place)?;
-            Ok(RangeInfo { min: range.min.clone(), max, group: GroupEntry::name_of(range.group) })
+            Ok(RangeInfo {
+                min: range.min.clone(),
+                max,
+                group: GroupEntry::name_of(range.group),
+                is_jumbo: jumbos.contains(&place),
+            })
         });
         Ok(Self {
             namespace: entry.namespace.clone(),

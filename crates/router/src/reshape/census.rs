@@ -89,7 +89,7 @@ impl Census {
     /// About how many bytes must move, if the collection is not as the balancer wants it.
     pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
         let has_next = |outlook: Outlook| {
-            let may_give = |group| !entry.moves.jumbos.iter().any(|it| it.group == group && outlook.is_stuck_on(it));
+            let may_give = |group| !entry.jumbos().any(|it| it.group == group && outlook.is_stuck_on(it));
             outlook.next_shift(may_give, |_| true).is_some()
         };
         let is_placed =

@@ -143,6 +143,12 @@ impl Loads {
         spared
     }
 
+    /// The group's excess, unless it is calm, and whether it has been busy for long.
+    pub(super) fn excess_of(&self, group: GroupId) -> Option<(u64, bool)> {
+        let spell = self.spells.get(&group).filter(|spell| spell.level != Level::Calm)?;
+        Some((spell.excess, spell.level == Level::Busy && spell.has_lasted))
+    }
+
     /// The groups that should hold no claim replica: those that have been busy for so long, and those of `relieved` that are not yet calm.
     pub(super) fn to_relieve_of_claims(
         &self,

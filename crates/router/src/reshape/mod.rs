@@ -19,7 +19,7 @@ use waybill_protocol::{CollectionId, GroupId};
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};
 use self::spread::Spread;
-pub use self::usage::Share;
+pub use self::usage::{CollectionShares, Share};
 use crate::ddl::Ddl;
 use crate::handle::{command, handle, own_state};
 use crate::runtime::Chores;
@@ -49,6 +49,7 @@ pub(crate) struct Local {
 enum Chore {
     ReadPrimaryZone,
     ReleaseArrived(GroupId),
+    ReviewHeavyKeys(CollectionId),
     TellLaggard(GroupId),
     TellIfDropped(GroupId, CollectionId),
 }

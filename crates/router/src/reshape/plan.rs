@@ -135,7 +135,8 @@ impl Outlook {
     pub(super) fn jumbo(&self, entry: &CollectionEntry, shift: Shift) -> Result<Jumbo, Cause> {
         let samples = self.samples.get(&shift.donor).filter(|_| self.measure == Measure::Bytes);
         let key = samples.map(|samples| entry.layout.heaviest_key(samples)).transpose()?.flatten();
-        Ok(Jumbo { group: shift.donor, bytes: self.size_of(shift.donor), bytes_max: shift.bytes_max, key })
+        let (bytes, key_fields) = (self.size_of(shift.donor), entry.layout.key_fields());
+        Ok(Jumbo { group: shift.donor, bytes, bytes_max: shift.bytes_max, key, key_fields })
     }
 
     /// The range that best makes the shift, if any helps. It reads about as much of the donor's listing as is to move.

@@ -483,7 +483,8 @@ fn every_router_says_that_balancing_is_over_and_names_the_key_that_cannot_be_div
     cluster.pass(5000);
     for router in 0..3 {
         let status = cluster.run(router, async |it| it.begin().await?.balancer().balancer_status().await).unwrap();
-        let keys = Vec::from_iter(status.jumbos.into_iter().map(|(namespace, jumbo)| (namespace, jumbo.key)));
+        let keys =
+            Vec::from_iter(status.jumbos.into_iter().map(|(namespace, jumbo)| (namespace, jumbo.key.map(|it| it.0))));
         assert_eq!((status.uneven, keys), (vec![], vec![(STOCK.into(), Some(bytes(rawdoc! { "site": 7 })))]));
     }
 }

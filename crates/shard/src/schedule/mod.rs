@@ -8,6 +8,7 @@ mod backlog;
 pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
+mod key_samples;
 pub(crate) mod litter;
 mod load;
 mod plain_waits;
@@ -75,6 +76,10 @@ impl Scheduler {
 
     pub(crate) fn load(&self) -> &Load {
         &self.load
+    }
+
+    pub(crate) fn load_mut(&mut self) -> &mut Load {
+        &mut self.load
     }
 
     pub(crate) fn litter(&self) -> &Litter {

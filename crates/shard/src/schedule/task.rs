@@ -83,7 +83,7 @@ impl Scheduler {
         drafts: Drafts,
     ) -> Box<Task> {
         let now = env.now();
-        request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
+        request.collection().into_iter().for_each(|collection| self.load.note(collection.id, &request));
         let time = log.clock().max(now.wall);
         let rank = rank(&request, time);
         let parse = |request: &Request| {

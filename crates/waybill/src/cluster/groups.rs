@@ -11,7 +11,7 @@ use waybill_server::GroupName;
 use super::layout::Layout;
 use super::replace::BEFORE_DELETING;
 use super::status::ProcessStatus;
-use super::{launch, register};
+use super::{jumbo, launch, register};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -95,12 +95,8 @@ fn add_local(dir: &Path, target: &Target) -> anyhow::Result<String> {
 /// Whether there is nothing more to wait for.
 fn report_balance(status: &Document) -> anyhow::Result<bool> {
     if status.get_bool("balanced")? {
-        let jumbos = Vec::from_iter(status.get_array("jumbo").into_iter().flatten().filter_map(Bson::as_document));
-        for jumbo in &jumbos {
-            let (group, namespace) = (jumbo.get_str("shard")?, jumbo.get_str("ns")?);
-            let key = jumbo.get_document("key").map_or("one shard key".into(), |key| format!("the shard key {key}"));
-            eprintln!("{group} has more than its share of {namespace}, because {key} cannot be divided.");
-        }
+        let jumbos = jumbo::lines(status);
+        jumbos.iter().for_each(|line| eprintln!("{line}"));
         eprintln!("The data is {}.", if jumbos.is_empty() { "even" } else { "as even as its shard keys allow" });
         return Ok(true);
     }
@@ -167,6 +163,10 @@ fn estimate(reply: &Document) -> String {
 }
 
 impl Target {
+    pub(super) fn in_directory(dir: PathBuf) -> Self {
+        Self { dir: Some(dir), uri: None }
+    }
+
     /// Every command sent here may be repeated, so it goes to any router that answers.
     pub(super) fn run(&self, command: Document) -> anyhow::Result<Document> {
         let Some(dir) = &self.dir else {

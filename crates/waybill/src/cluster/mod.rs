@@ -3,6 +3,7 @@
 mod control;
 mod groups;
 mod init;
+mod jumbo;
 pub(crate) mod launch;
 pub(crate) mod layout;
 mod marks;
@@ -205,7 +206,12 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
 fn show_status(dir: Option<PathBuf>, uri: Option<String>, json: bool) -> anyhow::Result<ExitCode> {
     let Verdict { text, is_serving } = match dir {
         Some(dir) if json => Verdict::of_json(serde_json::to_string(&ClusterStatus::gather(&Layout::load(&dir)?))?),
-        Some(dir) => ClusterStatus::gather(&Layout::load(&dir)?).table(),
+        Some(dir) => {
+            let (layout, target) = (Layout::load(&dir)?, groups::Target::in_directory(dir));
+            let jumbos = jumbo::Inquiry::begin(move |command| target.run(command));
+            let status = ClusterStatus::gather(&layout);
+            status.table_with(&if status.console().is_some() { jumbos.lines() } else { Vec::new() })
+        }
         None => remote::status(&uri.unwrap_or_default(), json)?,
     };
     std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?;

@@ -6,6 +6,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use waybill_server::{NodeState, NodeStatus};
 
+use super::jumbo::Inquiry;
 use super::table::{self, Verdict};
 
 /// A router's answer to `clusterStatus`.
@@ -73,6 +74,10 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<Verdict> {
         return Ok(Verdict::of_json(to_json(reply)?.to_string()));
     }
     let Survey { groups } = Survey::of(reply)?;
+    let uri = uri.to_owned();
+    let jumbos = Inquiry::begin(move |command| {
+        Ok(waybill_client::ask_any_router(&uri, &RawDocumentBuf::try_from(&command)?)?.try_into()?)
+    });
     let members = || groups.iter().flat_map(|group| group.members.iter().map(|member| (group.name.as_str(), member)));
     let rows = members().map(|(group, Member { member, address, status, .. })| {
         let first = [group.to_owned(), member.to_string(), status.state.name().to_owned(), address.clone()];
@@ -81,5 +86,6 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<Verdict> {
     let header = [&["GROUP", "MEMBER", "STATE", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
     let refusals = groups.iter().filter_map(|group| Some((group.name.clone(), group.refusal.clone()?))).collect();
     let verdict = table::verdict(members().map(|(group, member)| (group, &member.status)), &refusals);
-    Ok(Verdict { text: format!("{}\n\n{}", table::align(&header, rows), verdict.text), ..verdict })
+    let lines = [vec![table::align(&header, rows), String::new(), verdict.text], jumbos.lines()].concat();
+    Ok(Verdict { text: lines.join("\n"), is_serving: verdict.is_serving })
 }

@@ -74,6 +74,11 @@ impl ClusterStatus {
 
     /// With its verdict.
     pub(crate) fn table(&self) -> table::Verdict {
+        self.table_with(&[])
+    }
+
+    /// Each of the `notes` is a line after the verdict.
+    pub(super) fn table_with(&self, notes: &[String]) -> table::Verdict {
         let header = [&["NAME", "STATE", "PID", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
         let rows = table::align(&header, self.processes.iter().map(row));
         let (mut members, mut refused) = (Vec::new(), BTreeMap::new());
@@ -89,7 +94,8 @@ impl ClusterStatus {
         let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
         let unfinished = |old| format!(" {old} may be a member until `cluster replace {old}` has finished.");
         let unfinished: String = self.being_replaced.iter().map(unfinished).collect();
-        let text = format!("{rows}\n\n{}{cut_off}{unfinished}{console}\n{}", verdict.text, self.uri);
+        let notes: String = notes.iter().map(|note| format!("\n{note}")).collect();
+        let text = format!("{rows}\n\n{}{cut_off}{unfinished}{notes}{console}\n{}", verdict.text, self.uri);
         table::Verdict { text, ..verdict }
     }
 

@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument, doc};
-use waybill_catalog::{Action, GroupEntry};
+use waybill_catalog::{Action, GroupEntry, JumboRange, JumboReason};
 use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{ActiveWindow, BalancerChange, MoveProgress, Operation, RemovalState, Result};
+use waybill_router::{ActiveWindow, BalancerChange, MoveProgress, Operation, RemovalState, Result, Share};
 
 use super::key_zones::write_misplaced;
 use crate::audit::{Category, Change};
 use crate::call::Call;
 use crate::writer::Writer;
+
+/// Keeps a reply within one document, even with a thousand groups.
+const COLLECTIONS_MAX: u64 = 100;
+const JUMBOS_MAX: usize = 1000;
+const REFINE: &str = "Add a field to the key with refineCollectionShardKey, so that the balancer can divide it.";
 
 pub(super) async fn start(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
@@ -109,8 +114,12 @@ fn document<'a>(parent: &'a RawDocument, name: &str) -> Option<&'a RawDocument> 
 }
 
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let collections_max: Option<u64> = call.arguments.optional("collections")?;
     call.finish_arguments()?;
-    let status = operation.balancer().balancer_status().await?;
+    let status = operation
+        .balancer()
+        .balancer_status_with_shares(collections_max.unwrap_or(0).min(COLLECTIONS_MAX) as usize)
+        .await?;
     let is_running = status.is_active && !status.uneven.is_empty();
     call.reply.string("mode", if status.settings.stopped { "off" } else { "full" });
     call.reply.boolean("inBalancerRound", is_running).count("chunkSize", status.settings.range_mib.into());
@@ -125,18 +134,51 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     call.reply.count("orphanSweeps", status.sweeps as u64).array("moves", &status.moves, write_move);
     seconds_left(call.reply, status.time_left);
     write_misplaced(call.reply, &status.misplaced);
-    if !status.jumbos.is_empty() {
-        call.reply.array("jumbo", &status.jumbos, |list, place, (namespace, jumbo)| {
+    write_jumbos(call.reply, &status.jumbos);
+    if collections_max.is_some() {
+        call.reply.count("collectionsLeftOut", status.collections_left_out as u64);
+        call.reply.array("collections", &status.collections, |list, place, collection| {
             list.object(place, |entry| {
-                entry.string("ns", namespace).string("shard", &GroupEntry::name_of(jumbo.group));
-                match &jumbo.key {
-                    Some(key) => entry.document("key", key),
-                    None => entry,
-                };
+                entry.string("ns", &collection.namespace).array("groups", &collection.shares, write_share);
+                if let Some(key) = &collection.shard_key {
+                    entry.document("key", key);
+                }
             })
         });
     }
     Ok(())
+}
+
+fn write_jumbos(reply: &mut Writer, jumbos: &[(String, JumboRange)]) {
+    if jumbos.is_empty() {
+        return;
+    }
+    let words = |reason: &JumboReason| match reason {
+        JumboReason::Large => "has more data than a range should",
+        JumboReason::Busy => "makes its group busy",
+        JumboReason::Uneven => "gives its group more than its share",
+    };
+    reply.array("jumbo", jumbos.iter().take(JUMBOS_MAX), |list, place, (namespace, jumbo)| {
+        list.object(place, |entry| {
+            entry.string("ns", namespace).string("shard", &GroupEntry::name_of(jumbo.group));
+            if let Some((key, _)) = &jumbo.key {
+                entry.document("key", key);
+            }
+            entry.array("reasons", jumbo.reasons.iter().map(|reason| reason.name()), Writer::string);
+            let problems = Vec::from_iter(jumbo.reasons.iter().map(words)).join(", ");
+            entry.string("problem", &format!("{problems}, and cannot be divided"));
+            if jumbo.is_refinable {
+                entry.string("advice", REFINE);
+            }
+        })
+    });
+}
+
+fn write_share<'a>(list: &'a mut Writer, place: usize, share: &Share) -> &'a mut Writer {
+    list.object(place, |entry| {
+        entry.string("group", &share.group).count("bytes", share.bytes).count("documents", share.documents);
+        entry.count("requestsPerSecond", share.requests_per_second).boolean("settled", share.settled);
+    })
 }
 
 fn write_move<'a>(list: &'a mut Writer, place: usize, progress: &MoveProgress) -> &'a mut Writer {
@@ -174,13 +216,10 @@ pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Opera
     }
     call.reply.boolean("noBalance", collection.is_balancing_off);
     write_misplaced(call.reply, &status.misplaced);
+    status.jumbos.retain(|(other, _)| other == namespace);
+    write_jumbos(call.reply, &status.jumbos);
     let shares = operation.balancer().shares().await?;
-    call.reply.array("groups", shares.iter().filter(|share| share.namespace == namespace), |list, place, share| {
-        list.object(place, |entry| {
-            entry.string("group", &share.group).count("bytes", share.bytes).count("documents", share.documents);
-            entry.boolean("settled", share.settled);
-        })
-    });
+    call.reply.array("groups", shares.iter().filter(|share| share.namespace == namespace), write_share);
     Ok(())
 }
 

@@ -132,14 +132,18 @@ fn changes(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> 
 fn chunks(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {
     let ranges = if collection.shard_key.is_some() { &collection.ranges[..] } else { &[] };
     ranges.iter().enumerate().map(|(place, range)| {
-        rawdoc! {
+        let mut chunk = rawdoc! {
             "_id": format!("{}-{place}", collection.namespace),
             "ns": collection.namespace.as_str(),
             "uuid": uuid(collection),
             "min": trusted(&range.min).to_owned(),
             "max": trusted(&range.max).to_owned(),
             "shard": range.group.as_str(),
+        };
+        if range.is_jumbo {
+            chunk.append(bson::cstr!("jumbo"), true);
         }
+        chunk
     })
 }
 

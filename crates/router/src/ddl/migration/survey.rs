@@ -45,7 +45,7 @@ impl<'a> Survey<'a> {
     /// Covers the runs in order until it has passed `bytes_max`, and leaves only those that it reached.
     pub(crate) async fn of_runs(mut self, runs: &mut Vec<Run>, bytes_max: u64) -> Result<Vec<Sample>, Cause> {
         for place in 0..runs.len() {
-            if !self.cover(&runs[place].keys, bytes_max).await? {
+            if !self.cover(&runs[place].keys, |it| it.bytes > bytes_max).await? {
                 runs[place].is_clipped = true;
                 runs.truncate(place + 1);
                 break;
@@ -55,12 +55,19 @@ impl<'a> Survey<'a> {
     }
 
     pub(crate) async fn of_keys(mut self, keys: &KeySpan) -> Result<Vec<Sample>, Cause> {
-        self.cover(keys, u64::MAX).await?;
+        self.cover(keys, |_| false).await?;
         Ok(self.samples)
     }
 
+    /// It reads no further than it must to tell.
+    pub(crate) async fn finds_more_than(mut self, keys: &KeySpan, bytes: u64) -> Result<bool, Cause> {
+        let is_more = |it: &Self| it.samples.iter().map(|sample| sample.bytes).sum::<u64>() > bytes;
+        self.cover(keys, is_more).await?;
+        Ok(is_more(&self))
+    }
+
     /// Whether it reached the end of the keys.
-    async fn cover(&mut self, keys: &KeySpan, bytes_max: u64) -> Result<bool, Cause> {
+    async fn cover(&mut self, keys: &KeySpan, is_enough: impl Fn(&Self) -> bool) -> Result<bool, Cause> {
         let Self { worker, collection, group, bytes_per_sample, .. } = *self;
         let mut next = None;
         loop {
@@ -69,7 +76,7 @@ impl<'a> Survey<'a> {
             let (samples, bytes, busy, resume) = worker.transfer(group, survey).await?;
             self.samples.extend(samples);
             self.bytes = self.bytes.saturating_add(bytes);
-            if resume.is_none() || self.bytes > bytes_max || self.deadline.is_some_and(|it| worker.now().instant > it) {
+            if resume.is_none() || is_enough(self) || self.deadline.is_some_and(|it| worker.now().instant > it) {
                 return Ok(resume.is_none());
             } else if busy {
                 worker.rest_after(began).await;
@@ -99,7 +106,7 @@ impl Ddl {
 
     async fn count(&self, collection: CollectionId, group: GroupId, keys: &KeySpan) -> Result<u64, Cause> {
         let mut survey = Survey::new(self, collection, group, u64::MAX);
-        survey.cover(keys, u64::MAX).await?;
+        survey.cover(keys, |_| false).await?;
         Ok(survey.bytes)
     }
 

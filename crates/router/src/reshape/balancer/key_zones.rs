@@ -31,7 +31,8 @@ impl Rounds {
         if !entry.moves.running.is_empty() || !sizes.keys().all(has_room) {
             return Ok(true);
         }
-        let is_as_surveyed = self.memory.borrow().surveyed.get(&entry.id).is_some_and(|then| is_near(then, &sizes));
+        let is_as_surveyed =
+            self.memory.borrow().surveyed.get(&entry.id).is_some_and(|(then, _)| is_near(then, &sizes));
         if !is_urgent && (self.was_just_placed_by_hand(entry) || is_as_surveyed && entry.was_evened_over(&takers)) {
             return Ok(false);
         }
@@ -51,7 +52,7 @@ impl Rounds {
                 && entry.moves.running.is_empty()
                 && (entry.was_evened_over(&takers) || this.worker.store_entry(&entry.evened_over(&takers)).await?)
             {
-                this.memory.borrow_mut().surveyed.insert(entry.id, sizes);
+                this.memory.borrow_mut().surveyed.insert(entry.id, (sizes, entry.layout.key_fields()));
             }
             Ok(())
         });

@@ -1,5 +1,6 @@
 // Asks the router for an overview once a second, and shows it.
 
+import { collections } from "./collections.js";
 import { showDay } from "./day.js";
 import { byId, show } from "./dom.js";
 import { certificates, nodes } from "./nodes.js";
@@ -13,7 +14,7 @@ const EVENTS_MAX = 60;
 
 let cluster = "";
 // Null while the catalog cannot say.
-let balancer = { moves: [], outOfPlace: [] };
+let balancer = { moves: [], outOfPlace: [], jumbo: [], collections: [] };
 // The cluster's rates come from the growth of its primaries' counts, so they begin when the page is opened.
 let lastCounts = new Map();
 let clusterRates = [];
@@ -81,6 +82,7 @@ function render({ cluster: name, router, version, user, seconds, groups, lines, 
   show(byId("groups"), panels.groupTiles(groups));
   show(byId("nodes"), nodes(groups, now));
   Object.assign(byId("certificates"), certificates(groups, certificate_expiry_unix_s, now));
+  show(byId("collections"), collections(balancer, groups));
   show(byId("hot"), panels.hotDocuments(groups));
   show(byId("lines"), panels.lines(lines, groups));
   show(byId("work"), panels.work(groups, balancer?.moves, balancer?.outOfPlace));

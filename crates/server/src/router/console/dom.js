@@ -47,5 +47,6 @@ export function duration(ms) {
 }
 
 export function bytes(value) {
+  if (value < 2 ** 20) return `${Math.ceil(value / 2 ** 10)} KiB`;
   return value >= 2 ** 30 ? `${(value / 2 ** 30).toFixed(1)} GiB` : `${(value / 2 ** 20).toFixed(1)} MiB`;
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bson::raw::cstr;
-use bson::{Binary, Document, RawDocumentBuf, Uuid, rawdoc};
+use bson::{Binary, Bson, Document, RawDocumentBuf, Uuid, rawdoc};
 use serde_json::{Value, json};
 use waybill_router::{Account, Router};
 
@@ -28,13 +28,15 @@ use crate::mailbox::Mailbox;
 const PATIENCE: Duration = Duration::from_secs(40);
 
 const QUERIES_SHOWN: i32 = 50;
+const COLLECTIONS_SHOWN: i32 = 50;
 
 /// Whose session is asked about, in Base64, if it is not the caller's.
 const USER_HEADER: &str = "Waybill-User";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    ("/collections.js", SCRIPT, include_str!("collections.js")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
     ("/console.js", SCRIPT, include_str!("console.js")),
     ("/day.js", SCRIPT, include_str!("day.js")),
@@ -84,14 +86,7 @@ impl Console {
         match (request.method, request.path, request.path.strip_prefix("/api/transactions/")) {
             ("GET", "/api/overview", _) => self.overview(caller),
             // Apart from the overview, since only this needs the catalog.
-            ("GET", "/api/moves", _) => {
-                let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
-                self.run(
-                    caller,
-                    command,
-                    |reply| json!({ "moves": reply.get("moves"), "outOfPlace": reply.get("outOfPlace") }),
-                )
-            }
+            ("GET", "/api/moves", _) => self.balancer(caller),
             // The command is only for the sake of the privilege that it needs.
             ("GET", "/api/history", _) => {
                 self.run(caller, rawdoc! { "hostInfo": 1, "$db": "admin" }, |_| self.history.to_json())
@@ -126,6 +121,30 @@ impl Console {
                 "seconds": self.traffic.history(),
                 "groups": status.get("groups"),
                 "lines": super::gate::to_json(&self.router.gate_status()),
+            })
+        })
+    }
+
+    fn balancer(&self, caller: Caller) -> Response {
+        let command =
+            rawdoc! { "balancerStatus": 1, "collections": COLLECTIONS_SHOWN, "maxTimeMS": 3000, "$db": "admin" };
+        self.run(caller, command, |reply| {
+            // A key goes as text, since JavaScript would round a hash, and reorder fields whose names are numbers.
+            let with_keys_as_text = |name| {
+                let items = reply.get_array(name).into_iter().flatten().filter_map(Bson::as_document).cloned();
+                Vec::from_iter(items.map(|mut item| {
+                    if let Ok(key) = item.get_document("key") {
+                        item.insert("key", key.to_string());
+                    }
+                    item
+                }))
+            };
+            json!({
+                "moves": reply.get("moves"),
+                "outOfPlace": reply.get("outOfPlace"),
+                "jumbo": with_keys_as_text("jumbo"),
+                "collections": with_keys_as_text("collections"),
+                "collectionsLeftOut": reply.get("collectionsLeftOut"),
             })
         })
     }
