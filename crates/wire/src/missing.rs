@@ -35,7 +35,6 @@ const COMMANDS: &[&str] = &[
     "mapreduce",
     "mergeChunks",
     "refineCollectionShardKey",
-    "reshardCollection",
     "revokePrivilegesFromRole",
     "revokeRolesFromRole",
     "setDefaultRWConcern",
@@ -46,6 +45,16 @@ const COMMANDS: &[&str] = &[
     "updateRole",
     "updateSearchIndex",
 ];
+
+/// The error for a command that is not in the table.
+pub(crate) fn no_such_command(name: &str) -> Error {
+    match name {
+        "reshardCollection" | "abortReshardCollection" => Error::unsupported(format_args!(
+            "the command {name}; refine the shard key, or change it by a copy: see docs/operate/changing-a-shard-key.md"
+        )),
+        _ => Error::new(Code::CommandNotFound, format!("no such command: '{name}'")),
+    }
+}
 
 pub(crate) struct MissingFeatures(Mutex<BTreeMap<String, Refusals>>);
 

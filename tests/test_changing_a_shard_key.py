@@ -1,0 +1,127 @@
+"""The manual's steps for changing a shard key by a copy, run as they are written."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from bson import Int64
+from harness import Cluster, eventually, fails
+from pymongo import MongoClient
+from pymongo.errors import OperationFailure
+
+from drills.parcels import Parcels, steps_of_the_page
+
+pytestmark = pytest.mark.waybill_only
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster.running(groups=3) as running:
+        yield running
+
+
+@pytest.fixture
+def client(cluster):
+    with MongoClient(cluster.uri) as connected:
+        yield connected
+        connected.drop_database("freight")
+
+
+@pytest.fixture
+def run():
+    """Runs code at one Python prompt."""
+    variables = {}
+    yield lambda code: exec(code, variables)
+    variables["client"].close()
+
+
+@contextlib.contextmanager
+def held(point, router):
+    data = {} if point == "holdBeforeSettle" else {"namespace": "freight.scans"}
+    router.admin.command("configureFailPoint", point, mode="alwaysOn", data=data)
+    try:
+        yield
+    finally:
+        router.admin.command("configureFailPoint", point, mode="off")
+
+
+def test_the_steps_lose_nothing_under_writers_and_keep_the_definition(cluster, client, run):
+    parcels = Parcels(client, seed=1, count=4000, writers=4, padding=100)
+    with parcels.written(pause_s=0.01):
+        for step in [*steps_of_the_page(cluster.uri), ""]:
+            before = parcels.done()
+            eventually(lambda before=before: sum(times >= 5 for times in (parcels.done() - before).values()) == 6, "all kinds are done")
+            run(step)
+    assert parcels.audit() > 3000
+    parcels.audit_new_definition()
+    assert client.freight.list_collection_names() == ["parcels"]
+    expired = parcels.insert_expired()
+    eventually(lambda: not parcels.collection.find_one({"_id": expired}), "it has expired", seconds=150)
+
+
+@pytest.mark.parametrize("point", ["holdAfterFirstPrepare", "holdAfterVotes"])
+def test_a_delete_and_a_prepared_commit_in_the_pause_are_carried(cluster, client, run, point):
+    parcels = Parcels(client, seed=2, count=100, writers=1, padding=0)
+    [writer] = parcels.writers
+    client.admin.command("shardCollection", "freight.scans", key={"_id": "hashed"})
+    *preparation, switch = steps_of_the_page(cluster.uri)
+    run("".join(preparation))
+    until_rename, rename, rest = switch.partition("new.rename")
+    close, catch_up = until_rename.split("\n", 1)
+    with cluster.router(0) as first, cluster.router(1) as other, other.start_session() as session, ThreadPoolExecutor() as pool:
+        parcel = writer.any_parcel()
+        session.start_transaction()
+        other.freight.parcels.update_one({"_id": parcel["_id"]}, {"$inc": {"scans": 1}}, session=session)
+        other.freight.scans.insert_many([{"_id": number} for number in range(20)], session=session)
+        with held(point, other), held("holdBeforeSettle", first), held("holdBeforeSettle", other):
+            commit = pool.submit(session.commit_transaction)
+            eventually(lambda: other.admin.command("serverStatus")["parked"][point], "it is prepared")
+            paused = pool.submit(run, f"{close}\n{catch_up}")
+            time.sleep(0.5)
+            assert not paused.done()
+        commit.result(timeout=60)
+        parcel["scans"] += 1
+        paused.result(timeout=60)
+    with fails(121):
+        writer.scan()
+    writer.read()
+    writer.delete()
+    run(rename + rest)
+    assert parcels.audit() == 99
+
+
+def test_a_retry_across_the_switch_applies_once_and_a_stream_can_go_on(cluster, client, run):
+    parcels = Parcels(client, seed=3, count=100, writers=1, padding=0)
+    scanned = list(parcels.writers[0].expected.values())[:10]
+
+    def scan_each():
+        for session, parcel in zip(sessions, scanned, strict=True):
+            update = {"q": {"_id": parcel["_id"], "customer": parcel["customer"]}, "u": {"$inc": {"scans": 1}}}
+            reply = client.freight.command("update", "parcels", updates=[update], txnNumber=Int64(1000), session=session)
+            assert reply["nModified"] == 1, reply
+
+    sessions = [client.start_session() for _ in scanned]
+    scan_each()
+    for parcel in scanned:
+        parcel["scans"] += 1
+    cursor = parcels.collection.find(batch_size=1)
+    next(cursor)
+    with parcels.collection.watch() as stream:
+        run("".join(steps_of_the_page(cluster.uri)))
+        events = list(stream)
+    assert [event["operationType"] for event in events] == ["rename", "invalidate"]
+    with pytest.raises(OperationFailure):
+        list(cursor)
+    scan_each()
+    parcels.writers[0].insert()
+    assert parcels.audit() == 101
+    with parcels.collection.watch(start_after=events[-1]["_id"]) as stream:
+        assert next(stream)["documentKey"]["_id"] == "0-101"
+
+
+@pytest.mark.parametrize("command", ["reshardCollection", "abortReshardCollection"])
+def test_resharding_is_refused_with_the_way_to_the_page(client, command):
+    with fails(238, mentioning="docs/operate/changing-a-shard-key.md") as refusal:
+        client.admin.command(command, "freight.parcels", key={"region": 1})
+    assert command in str(refusal.value)
