@@ -231,6 +231,12 @@ def election(case):
         case.admin.command("stepDownPrimary", group)
 
 
+def refine(case):
+    key = KINDS[case.kind][1] | {"serial": 1}
+    case.others.create_index(list(key.items()), collation=SIMPLE)
+    case.admin.command("refineCollectionShardKey", case.things.full_name, key=key)
+
+
 def is_offered(kind, index, write, is_transaction, _event):
     return not (is_transaction and (write == "merge" or kind == "capped") or kind == "zoned" and index == "global")
 
@@ -251,6 +257,15 @@ def cases(seed):
 def chosen_cases():
     first, last = map(int, os.environ.get("PAIRS_SEEDS", "1-1").split("-"))
     return list(dict.fromkeys(case for seed in range(first, last + 1) for case in cases(seed)))
+
+
+def refined_cases():
+    """Each write meets each sharded kind. The indexes that are left out begin with the shorter key, and rule a refinement out."""
+    indexes = itertools.cycle(index for index in INDEXES if index not in ("unique", "prepared"))
+    kinds = [kind for kind, (_, shard_key) in KINDS.items() if shard_key]
+    for (row, write), (column, kind) in itertools.product(enumerate(WRITES), enumerate(kinds)):
+        index, is_transaction = next(indexes), (row + column) % 2 == 1 and write != "merge"
+        yield kind, index if is_offered(kind, index, write, is_transaction, None) else "spanning", write, is_transaction
 
 
 @pytest.fixture(scope="module")
@@ -295,5 +310,19 @@ def test_every_kind_comes_back_from_a_backup_that_builds_on_another(cluster, db,
         batch(case)
         waybill(*back_up, tmp_path / "second", "--since", tmp_path / "first")
         waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "second", "--collection", f"{db.name}.*", "--drop")
+        case.check()
+        assert db.command("validate", "things")["valid"]
+
+
+@pytest.mark.parametrize("kind, index, write, is_transaction", list(refined_cases()))
+def test_every_write_keeps_its_promises_while_its_shard_key_is_refined(cluster, db, kind, index, write, is_transaction):
+    with cluster.router(1, socketTimeoutMS=90_000) as other, ThreadPoolExecutor() as pool:
+        case = Case(db.things, other[db.name].things, kind, index, is_transaction)
+        case.prepare()
+        refining = pool.submit(refine, case)
+        WRITES[write](case)
+        refining.result()
+        case.check()
+        move(case)
         case.check()
         assert db.command("validate", "things")["valid"]

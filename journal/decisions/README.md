@@ -188,6 +188,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Keys under a collation](keys-under-a-collation.md) | 2027-01-09 | current |
 | [A jumbo range is a value that the balancer has weighed](jumbo-ranges.md) | 2027-01-10 | current |
 | [Moves and resyncs that give way to commits](copies-that-give-way.md) | 2027-01-10 | current |
+| [Refining a shard key](refining-a-shard-key.md) | 2027-01-10 | current |
 
 ## Speed
 

@@ -44,7 +44,7 @@ pub struct CollectionEntry {
     /// How many losses the cluster had accepted when the name's receipts were last passed on. Any of them may have left a gap.
     pub losses: u32,
     pub layout: Layout,
-    /// The key that `shardCollection` is checking the documents against. Writes must suit it already.
+    /// The key that `shardCollection` or `refineCollectionShardKey` is checking the documents against. Writes must suit it already.
     pub coming_shard_key: Option<ComingKey>,
     pub moves: Moves,
     pub zone_ranges: Vec<ZoneRange>,

@@ -184,7 +184,7 @@ impl CollectionEntry {
         index_shards.filter(|index_shard| **index_shard == closed).for_each(|index_shard| *index_shard = heir);
     }
 
-    fn retire(&mut self, is_chosen: impl Fn(&Generation) -> bool) {
+    pub(crate) fn retire(&mut self, is_chosen: impl Fn(&Generation) -> bool) {
         self.generations.iter_mut().filter(|it| is_chosen(it)).for_each(|it| it.phase = Phase::Retiring);
     }
 }

@@ -44,7 +44,7 @@ pub enum IndexChoice {
 
 /// How well an index finds documents by their shard key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Support {
+pub(crate) enum Support {
     None,
     /// It begins with the key's fields, but orders or hashes them otherwise.
     SameFields,
@@ -471,7 +471,7 @@ fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
     key.paths().all(|path| paths.next() == Some(path))
 }
 
-fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
+pub(crate) fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
     if !begins_with(spec, key) || !spec.is_plain() || spec.is_sparse() || spec.partial_filter().is_some() {
         return Support::None;
     }

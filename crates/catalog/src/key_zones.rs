@@ -207,8 +207,10 @@ impl CollectionEntry {
 
     /// Before sharding, the longest bound stands for the key.
     fn key_for_zones(&self, given: &ZoneRange) -> Result<KeyPattern> {
-        if let Some(key) = self.layout.shard_key.as_ref().or(self.coming_shard_key.as_ref().map(|it| &it.key)) {
-            return KeyPattern::parse(trusted(key));
+        if let Some(key) = self.layout.pattern()? {
+            return Ok(key);
+        } else if let Some(coming) = &self.coming_shard_key {
+            return KeyPattern::parse(trusted(&coming.key));
         }
         let length = |bound: &Document| trusted(bound).iter().count();
         let bounds = self.zone_ranges.iter().map(|range| &range.min);
@@ -289,7 +291,7 @@ impl ZoneRange {
 }
 
 /// A bound may give only the key's first fields. The others are then `MinKey`.
-fn extend(given: &Document, key: &KeyPattern) -> Result<Document> {
+pub(crate) fn extend(given: &Document, key: &KeyPattern) -> Result<Document> {
     let given = trusted(given).iter().collect::<Result<Vec<_>, _>>()?;
     if given.is_empty() || !key.paths().take(given.len()).eq(given.iter().map(|(name, _)| name.as_str())) {
         let message = "the bounds of a collection's zone ranges must have the first fields of its shard key, in order";

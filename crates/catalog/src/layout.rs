@@ -7,7 +7,7 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, compare, field, is_deeper_than, trusted};
 use waybill_protocol::{Document, GroupId};
 
-use crate::fields::{array_of, group_id, list, malformed, owned, shared};
+use crate::fields::{array_of, group_id, list, list_if_any, malformed, owned, shared};
 
 /// An entry repeats the bounds of its latest moves.
 const BOUND_BYTES_MAX: usize = 2 << 10;
@@ -17,6 +17,8 @@ const BOUND_DEPTH_MAX: usize = 160;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub shard_key: Option<Document>,
+    /// How many fields the key had before each time that it was refined, earliest first.
+    pub earlier_key_lengths: Vec<usize>,
     pub ranges: Vec<Range>,
     /// Where a retryable write that could be in several groups leaves its receipt, by its session. One of these passes
     /// to another group only with a move, which carries the receipts.
@@ -47,7 +49,7 @@ pub enum RangeChoice {
 impl Layout {
     pub fn unsharded(group: GroupId) -> Self {
         let ranges = vec![Range { min: shared(&RawDocumentBuf::new()), group }];
-        Self { shard_key: None, ranges, receipt_groups: vec![group] }
+        Self { shard_key: None, earlier_key_lengths: Vec::new(), ranges, receipt_groups: vec![group] }
     }
 
     pub fn parse_shard_key(key: &RawDocument) -> Result<KeyPattern> {
@@ -70,7 +72,8 @@ impl Layout {
             let first = if place == 0 { RawBsonRef::MinKey } else { RawBsonRef::Int64(hash as i64) };
             ranges.push(Range { min: bound(key, first, RawBsonRef::MinKey)?, group });
         }
-        Ok(Self { shard_key: Some(shared(key.as_document())), ranges, receipt_groups: owners.to_vec() })
+        let shard_key = Some(shared(key.as_document()));
+        Ok(Self { shard_key, earlier_key_lengths: Vec::new(), ranges, receipt_groups: owners.to_vec() })
     }
 
     pub(crate) fn begins_with_hash(key: &KeyPattern) -> bool {
@@ -83,7 +86,8 @@ impl Layout {
     }
 
     pub fn pattern(&self) -> Result<Option<KeyPattern>> {
-        self.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()
+        let key = self.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()?;
+        Ok(key.map(|key| key.refined_from(self.earlier_key_lengths.first().copied())))
     }
 
     /// Those that own a range, each once.
@@ -208,6 +212,10 @@ impl Layout {
         if let Some(key) = &self.shard_key {
             document.append(cstr!("key"), trusted(key));
         }
+        if !self.earlier_key_lengths.is_empty() {
+            let lengths = self.earlier_key_lengths.iter().map(|&length| length as i64);
+            document.append(cstr!("earlierKeyLengths"), lengths.collect::<RawArrayBuf>());
+        }
         document
     }
 
@@ -216,8 +224,10 @@ impl Layout {
             let range = value.as_document()?;
             Some(Range { min: shared(range.get_document("min").ok()?), group: group_id(field(range, "group")?)? })
         };
+        let length = |value: RawBsonRef| usize::try_from(value.as_i64()?).ok().filter(|&length| length > 0);
         let layout = Self {
             shard_key: field(document, "key").and_then(|key| key.as_document().map(shared)),
+            earlier_key_lengths: list_if_any(document, "earlierKeyLengths", length)?,
             ranges: list(document, "ranges", range)?,
             receipt_groups: list(document, "receipts", group_id)?,
         };

@@ -28,6 +28,7 @@ mod namespace;
 mod options;
 mod outline;
 mod packing;
+mod refinement;
 mod rename;
 mod renewal;
 mod route;

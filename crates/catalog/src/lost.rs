@@ -50,9 +50,9 @@ impl LostRanges {
         Ok(Self { group, layout, key, starts })
     }
 
-    /// A document with no valid key counts as having the least, as it does in a backup.
+    /// A document with no valid key is placed as it is in a backup.
     pub fn contain(&self, document: &RawDocument) -> bool {
-        let key = self.key.as_ref().and_then(|key| key.shard_key(document).ok());
+        let key = self.key.as_ref().map(|key| key.placing_key(document));
         self.layout.ranges[key.map_or(0, |key| place_of(&self.starts, &key))].group == self.group
     }
 
@@ -81,6 +81,7 @@ mod tests {
         let later = [(10, 1), (20, 1), (30, 2), (40, 0), (50, 1)].map(|(min, group)| range(min.into(), group));
         let layout = Layout {
             shard_key: Some(shared(&rawdoc! {"a.b": 1})),
+            earlier_key_lengths: Vec::new(),
             ranges: [range(RawBson::MinKey, 0)].into_iter().chain(later).collect(),
             receipt_groups: vec![GroupId(0)],
         };

@@ -138,10 +138,10 @@ impl CollectionEntry {
     }
 
     /// For a move that this entry proposed. `by_hand` is the time, if an operator asked. `None` if it must wait for
-    /// another move.
+    /// another move, or for a refinement.
     pub fn begin_move(&self, proposed: Move, by_hand: Option<Timestamp>) -> Result<Option<Self>> {
         let is_full = self.moves.running.len() >= RUNNING_MAX;
-        if is_full || self.moves.in_the_way_of(&proposed.keys).is_some() {
+        if is_full || self.is_being_refined() || self.moves.in_the_way_of(&proposed.keys).is_some() {
             return Ok(None);
         }
         let mut next = Self { layout: self.layout.isolate(&self.layout.choice_of(&proposed))?.0, ..self.revised() };

@@ -33,6 +33,7 @@ pub enum DefinitionKind {
         state: RawDocumentBuf,
     },
     ShardCollection,
+    RefineShardKey,
     Rename {
         to: String,
     },
@@ -79,6 +80,7 @@ impl DefinitionKind {
             Self::DropIndexes => "dropIndexes",
             Self::Modify { .. } => "modify",
             Self::ShardCollection => "shardCollection",
+            Self::RefineShardKey => "refineCollectionShardKey",
             Self::Rename { .. } => "rename",
             Self::Drop => "drop",
             Self::DropDatabase => "dropDatabase",
@@ -230,11 +232,13 @@ impl<'a> Outline<'a> {
         if alterations.is_empty() && before.is_some_and(was_modified) {
             alterations.push(Some((DefinitionKind::Modify { state: rawdoc! {} }, RawDocumentBuf::new())));
         }
-        if before.is_none_or(|before| field(before.document, "shardKey").is_none())
-            && field(self.document, "shardKey").is_some()
-        {
-            let key = self.document.get_document("shardKey")?.to_owned();
-            alterations.push(Some((DefinitionKind::ShardCollection, rawdoc! { "shardKey": key })));
+        match [before, Some(self)].map(|side| side?.document.get_document("shardKey").ok().map(ToOwned::to_owned)) {
+            [None, Some(key)] => alterations.push(Some((DefinitionKind::ShardCollection, rawdoc! { "shardKey": key }))),
+            [Some(old), Some(key)] if old != key => {
+                let description = rawdoc! { "shardKey": key, "oldShardKey": old };
+                alterations.push(Some((DefinitionKind::RefineShardKey, description)));
+            }
+            _ => {}
         }
         Ok(alterations)
     }

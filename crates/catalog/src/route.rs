@@ -6,7 +6,7 @@ use bson::{RawBsonRef, RawDocument};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{
     Collation, Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field,
-    timeless_clauses,
+    timeless_clauses, trusted,
 };
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, LocationHintKey, Posting, SessionId, Timestamp};
 
@@ -24,6 +24,10 @@ pub type Groups = SmallVec<[GroupId; 6]>;
 pub struct Route {
     entry: CollectionEntry,
     shard_key: Option<KeyPattern>,
+    /// Those that the shard key has refined, latest first.
+    earlier_keys: Vec<KeyPattern>,
+    /// The key that it is being refined to.
+    coming_key: Option<KeyPattern>,
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
     lookup_fields: LookupFields,
@@ -70,7 +74,10 @@ impl Route {
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
         let whole_key = shard_key.as_ref().filter(|_| !entry.is_abridged);
         let spanning_indexes = whole_key.map(|key| entry.spanning_indexes(key, &filters)).transpose()?;
+        let coming = entry.coming_shard_key.as_ref().filter(|_| entry.is_being_refined());
         Ok(Self {
+            earlier_keys: entry.layout.earlier_keys()?,
+            coming_key: coming.map(|it| KeyPattern::parse(trusted(&it.key))).transpose()?,
             spanning_indexes: spanning_indexes.unwrap_or_default(),
             lookup_fields,
             binding: Binding::new(&entry)?,
@@ -97,11 +104,31 @@ impl Route {
         self.shard_key.as_ref()
     }
 
+    /// The key whose change takes a document out of its place. During a refinement that is the longer one already.
+    pub fn fixed_key(&self) -> Option<&KeyPattern> {
+        self.coming_key.as_ref().or(self.shard_key.as_ref())
+    }
+
+    /// The keys that the shard key has refined, latest first.
+    pub fn earlier_keys(&self) -> &[KeyPattern] {
+        &self.earlier_keys
+    }
+
+    /// The shard key as it was before any refinement.
+    pub fn first_key(&self) -> Option<&KeyPattern> {
+        self.earlier_keys.last().or(self.shard_key.as_ref())
+    }
+
+    /// Whether no step of a refinement lies between the two.
+    pub fn is_keyed_like(&self, other: &Route) -> bool {
+        (self.earlier_keys.len(), &self.coming_key) == (other.earlier_keys.len(), &other.coming_key)
+    }
+
     pub fn groups(&self) -> &[GroupId] {
         &self.groups
     }
 
-    /// Absent while the collection is being sharded.
+    /// Absent while the collection is being sharded, or its key refined.
     pub fn constraints(&self) -> Option<&Constraints> {
         let parse = || {
             let indexes =
@@ -150,7 +177,7 @@ impl Route {
     pub fn places_like(&self, other: &Route) -> bool {
         let placement = |entry: &CollectionEntry| (entry.id, entry.placed_at, entry.moved_at());
         // A group that has closed gives up its place with no move.
-        placement(&self.entry) == placement(&other.entry) && self.groups == other.groups
+        placement(&self.entry) == placement(&other.entry) && self.groups == other.groups && self.is_keyed_like(other)
     }
 
     pub fn owner(&self, document: &RawDocument) -> Result<GroupId> {
@@ -248,7 +275,7 @@ impl Route {
     }
 
     fn owner_if_pinned(&self, key: &KeyPattern, filter: &Filter) -> Option<GroupId> {
-        let owners = key.paths().all(|path| filter.equality(path).is_some()).then(|| self.owners_of_matches(filter))?;
+        let owners = is_pinned(key, filter).then(|| self.owners_of_matches(filter))?;
         if let [group] = owners[..] { Some(group) } else { None }
     }
 
@@ -285,7 +312,9 @@ impl Route {
         if let Some(owner) = self.owner_if_pinned(key, &filter) {
             return Ok(owner);
         }
-        let ranges = key.ranges(&filter);
+        // A copy from before a refinement went by the key of its time: directly, if the filter gave all of that.
+        let mut pinned = self.earlier_keys.iter().filter(|it| is_pinned(it, &filter) && !it.ranges(&filter).is_empty());
+        let ranges = pinned.next().or(self.first_key()).unwrap_or(key).ranges(&filter);
         Ok(match ranges.is_empty() || ranges == [KeyRange::full()] {
             true => self.receipt_group(session),
             false => self.owner_of_key(&pick(&ranges, session).start),
@@ -294,7 +323,7 @@ impl Route {
 
     /// Whether no copy of a write with this filter can match any key.
     pub fn excludes_every_key(&self, filter: &RawDocument) -> Result<bool> {
-        let Some(key) = &self.shard_key else { return Ok(false) };
+        let Some(key) = self.first_key() else { return Ok(false) };
         Ok(key.ranges(&Filter::parse(&timeless_clauses(filter)?)?).is_empty())
     }
 
@@ -302,6 +331,10 @@ impl Route {
     pub fn receipt_group(&self, session: SessionId) -> GroupId {
         *pick(&self.entry.layout.receipt_groups, session)
     }
+}
+
+fn is_pinned(key: &KeyPattern, filter: &Filter) -> bool {
+    key.paths().all(|path| filter.equality(path).is_some())
 }
 
 fn pick<T>(choices: &[T], session: SessionId) -> &T {

@@ -27,7 +27,7 @@ pub struct Collection {
     /// A group refuses an update that would change a document's shard key.
     #[serde(deserialize_with = "crate::well_formed")]
     pub shard_key: Option<Document>,
-    /// The key that the collection is about to be sharded by. Writes must suit it while the documents are checked.
+    /// The key that the collection is about to be sharded by, or refined to. Writes must suit it while the documents are checked.
     #[serde(deserialize_with = "crate::well_formed")]
     pub coming_shard_key: Option<Document>,
     /// All but the index on `_id`.

@@ -58,11 +58,11 @@ impl Slice {
 }
 
 impl OwnedKeys {
-    /// A document with no valid key, which only an earlier release can have stored, counts as having the least.
+    /// A document with no valid key, such as an orphan from before the key was refined, goes by `KeyPattern::placing_key`.
     pub fn test(&self) -> waybill_document::Result<impl Fn(&[u8]) -> bool> {
         let pattern = self.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()?;
         Ok(move |body: &[u8]| {
-            let key = pattern.as_ref().and_then(|it| it.shard_key(trusted(body)).ok()).unwrap_or_default();
+            let key = pattern.as_ref().map(|it| it.placing_key(trusted(body))).unwrap_or_default();
             self.bounds.partition_point(|bound| bound[..] <= key[..]) % 2 == 1
         })
     }

@@ -73,6 +73,8 @@ impl VersionGate {
     pub const SPANNING_INDEXES: Self = Self(32);
     /// Groups store the cluster's mode, and take a follower's changes.
     pub const STANDBYS: Self = Self(32);
+    /// A sharded collection may have a coming shard key, and a layout the lengths of its earlier keys.
+    pub const REFINED_KEYS: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -132,7 +132,7 @@ impl<'a> Salvage<'a> {
         let owner = || {
             let (collection, document) = (self.definitions.get(&key.collection())?, write.document.as_ref().ok()?);
             let shard_key = match &collection.shard_key {
-                Some(pattern) => KeyPattern::parse(trusted(pattern)).ok()?.shard_key(trusted(document)).ok()?,
+                Some(pattern) => KeyPattern::parse(trusted(pattern)).ok()?.placing_key(trusted(document)),
                 None => Vec::new(),
             };
             collection.ownership.owner(&shard_key, write.time)

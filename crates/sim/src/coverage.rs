@@ -34,6 +34,7 @@ paths! {
     GroupAdded,
     GroupRemoved,
     ShardedWithData,
+    KeyRefined,
     // In the messages between routers and nodes.
     Prepared,
     Refused,

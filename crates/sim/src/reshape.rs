@@ -3,10 +3,11 @@
 //! The workloads know nothing of it, so their usual checks are what show that a move lost, repeated or revealed nothing.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bson::{Bson, Document, doc};
+use waybill_document::Code;
 use waybill_protocol::GroupId;
 use waybill_storage::{Table, VersionKind, split_version};
 
@@ -32,6 +33,8 @@ pub(crate) struct Reshaping {
     pub is_restless: bool,
     /// Whether there are several operators, who also change the collections' options.
     pub is_crowded: bool,
+    /// Whether `_id` is added to shard keys. Only an operator who works alone knows which have it.
+    pub refines: bool,
 }
 
 /// Set to send the operator home.
@@ -55,14 +58,21 @@ impl Reshaping {
         let (ledger, running) = (world.ledger.clone(), world.shape.groups);
         let lock_predictor = LockPredictor { timeout: seconds(1), causal: false, ..world.patient_lock_predictor() };
         world.spawn(lock_predictor, async move |mut driver| {
-            let mut plan = self;
+            let (mut plan, mut refined) = (self, BTreeSet::new());
             // Left alone, the balancer would also move the collections that a run needs to stay put.
             while !plan.changes_groups && driver.call(ADMIN, doc! {"balancerStop": 1}).await?.success().is_none() {
                 driver.back_off().await;
             }
             while !over.get() {
                 driver.start_operation();
-                let (command, path) = plan.draw_command(&mut driver.dice, running);
+                if plan.refines && driver.dice.chance(0.3) {
+                    let (name, sharding) = driver.dice.pick(&plan.collections);
+                    if refine(&mut driver, name, sharding).await? && refined.insert(name) {
+                        ledger.borrow_mut().coverage.count(Path::KeyRefined);
+                    }
+                    continue;
+                }
+                let (command, path) = plan.draw_command(&mut driver.dice, running, &refined);
                 let database = if command.contains_key("collMod") { DATABASE } else { ADMIN };
                 let reply = driver.call(database, command).await?;
                 if let Some(body) = reply.success() {
@@ -77,16 +87,19 @@ impl Reshaping {
         });
     }
 
-    fn draw_command(&mut self, dice: &mut Dice, running: u32) -> (Document, Option<Path>) {
+    fn draw_command(&mut self, dice: &mut Dice, running: u32, refined: &BTreeSet<&str>) -> (Document, Option<Path>) {
         let place = dice.within(0..self.collections.len());
         let (name, sharding) = self.collections[place];
         let (namespace, to) = (format!("{DATABASE}.{name}"), format!("g{}", dice.within(0..self.groups)));
         let hash = Bson::Int64(dice.within(i64::MIN..i64::MAX));
-        let middle = match sharding {
+        let mut middle = match sharding {
             Sharding::RangedSite => doc! {"site": dice.within(0..8)},
             Sharding::HashedId => doc! {"_id": hash},
             Sharding::HashedSite | Sharding::Unsharded => doc! {"site": hash},
         };
+        if refined.contains(name) {
+            middle.insert("_id", dice.within(0..16));
+        }
         let kinds = if self.is_restless && dice.chance(0.5) { 2 } else { 20 };
         match dice.within(0..kinds) {
             0 if self.groups < running => {
@@ -109,6 +122,29 @@ impl Reshaping {
                 (doc! {"moveChunk": namespace, "find": key, "to": to}, None)
             }
         }
+    }
+}
+
+/// Whether the shard key now ends in `_id`. It asks until it is told, since the bounds of later moves depend on that.
+async fn refine(driver: &mut Driver, name: &str, sharding: Sharding) -> Result<bool, Violation> {
+    let key = match sharding {
+        Sharding::RangedSite => doc! {"site": 1, "_id": 1},
+        Sharding::HashedSite => doc! {"site": "hashed", "_id": 1},
+        Sharding::HashedId | Sharding::Unsharded => return Ok(false),
+    };
+    let index = doc! {"createIndexes": name, "indexes": [{"key": &key, "name": "refined"}]};
+    if driver.call(DATABASE, index).await?.success().is_none() {
+        return Ok(false);
+    }
+    loop {
+        driver.start_operation();
+        let command = doc! {"refineCollectionShardKey": format!("{DATABASE}.{name}"), "key": &key};
+        let reply = driver.call(ADMIN, command).await?;
+        if reply.success().is_some() || matches!(reply.error(), Some(Code::InvalidOptions | Code::NamespaceNotSharded))
+        {
+            return Ok(reply.success().is_some());
+        }
+        driver.back_off().await;
     }
 }
 

@@ -71,6 +71,9 @@ pub const MANIFEST_SEEDS: std::ops::Range<u64> = 80_000_000..90_000_000;
 /// These also upgrade every process, and finalise that. The even ones add and remove groups, and the odd ones replace members.
 pub const UPGRADE_SEEDS: std::ops::Range<u64> = 70_000_000..80_000_000;
 
+/// These also refine shard keys, and then move ranges within one site. Half write to many documents, and a third have global indexes.
+pub const REFINED_SEEDS: std::ops::Range<u64> = 60_000_000..70_000_000;
+
 /// These have groups of five. The even ones may lose two disks of a group, and replace members. The odd ones keep shrinking and growing.
 pub const FIVE_SEEDS: std::ops::Range<u64> = 50_000_000..60_000_000;
 
@@ -104,8 +107,10 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         ..Shape::draw(&mut dice.fork())
     };
     let runs_pipelines = PIPELINE_SEEDS.contains(&seed);
-    let is_global = GLOBAL_INDEX_SEEDS.contains(&seed) || runs_pipelines && seed % 4 < 2;
-    let takes_stock = STOCKTAKE_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(3);
+    let refines = REFINED_SEEDS.contains(&seed);
+    let is_global = GLOBAL_INDEX_SEEDS.contains(&seed) || refines && seed % 3 == 1 || runs_pipelines && seed % 4 < 2;
+    let takes_stock =
+        STOCKTAKE_SEEDS.contains(&seed) || refines && seed.is_multiple_of(2) || is_global && seed.is_multiple_of(3);
     let has_yards = YARD_SEEDS.contains(&seed);
     let has_heirs = HEIR_SEEDS.contains(&seed);
     let has_strays = STRAY_SEEDS.contains(&seed);
@@ -115,6 +120,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let reshapes = RESHAPE_SEEDS.contains(&seed)
         || upgrades && seed.is_multiple_of(2)
         || has_heirs
+        || refines
         || (takes_stock || is_global || runs_pipelines || has_yards || has_strays || is_silent || has_manifests)
             && seed.is_multiple_of(2);
     if reshapes {
@@ -314,13 +320,14 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     collections.extend(crates.map(|sharding| (CRATES, sharding)));
     collections.extend(runs_pipelines.then_some((LEASES, Sharding::HashedId)));
     collections.extend(has_strays.then_some((TICKETS, Sharding::HashedId)));
-    let is_crowded = CROWDED_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(8);
+    let is_crowded = CROWDED_SEEDS.contains(&seed) || is_global && !refines && seed.is_multiple_of(8);
     let reshaping = reshapes.then(|| Reshaping {
         collections,
         groups: workload.groups,
         changes_groups: dice.chance(0.5) || has_heirs || has_strays || upgrades,
         is_restless: has_strays || upgrades,
         is_crowded,
+        refines,
     });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
     let upgrade = upgrades.then(|| Upgrade::start(&mut world));

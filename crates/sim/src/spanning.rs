@@ -139,6 +139,7 @@ fn play(seed: u64) -> Result<usize, Violation> {
         changes_groups: dice.chance(0.3),
         is_restless: false,
         is_crowded: dice.chance(0.3),
+        refines: false,
     });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
     let mut weather = Weather::draw(&mut dice);

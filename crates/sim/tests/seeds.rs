@@ -5,8 +5,8 @@ use std::num::NonZero;
 use waybill_sim::{
     BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, FIVE_SEEDS, GLOBAL_INDEX_SEEDS,
     GREY_SEEDS, HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
-    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SECONDARY_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
-    TYING_COUNTER_SEEDS, UPGRADE_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
+    PIPELINE_SEEDS, Path, REFINED_SEEDS, RESHAPE_SEEDS, SCENE_SEEDS, SECONDARY_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS,
+    STRAY_SEEDS, TYING_COUNTER_SEEDS, UPGRADE_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -19,9 +19,10 @@ fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
 }
 
 /// Only a cluster that changes its shape can take these.
-const RESHAPING_PATHS: [Path; 12] = [
+const RESHAPING_PATHS: [Path; 13] = [
     Path::GroupRemoved,
     Path::ShardedWithData,
+    Path::KeyRefined,
     Path::Spread,
     Path::ChangesResent,
     Path::MoveStepPutOff,
@@ -83,7 +84,7 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
 #[test]
 fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
     let moving = RESHAPE_SEEDS.take(120).chain(CROWDED_SEEDS.take(60)).chain(MOVING_COUNTER_SEEDS.take(40));
-    let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(moving));
+    let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(moving).chain(REFINED_SEEDS.take(40)));
     assert_reached(&batch, RESHAPING_PATHS.into_iter());
 }
 

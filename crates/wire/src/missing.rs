@@ -34,7 +34,6 @@ const COMMANDS: &[&str] = &[
     "mapReduce",
     "mapreduce",
     "mergeChunks",
-    "refineCollectionShardKey",
     "revokePrivilegesFromRole",
     "revokeRolesFromRole",
     "setDefaultRWConcern",

@@ -7,18 +7,26 @@ use waybill_document::{field, key};
 pub(super) type ShardKey = Option<Vec<u8>>;
 
 pub(super) fn key_of_document(document: &RawDocument, pattern: &Document) -> ShardKey {
-    encode(pattern, |path| {
+    encode(pattern.keys(), |path| {
         path.split('.').try_fold(document.into(), |it: RawBsonRef, name| field(it.as_document()?, name))
     })
 }
 
+/// An event from before the collection was sharded, or its key refined, has only the key's first fields, or none.
 pub(super) fn key_of_event(document_key: &RawDocument, pattern: &Document) -> ShardKey {
-    encode(pattern, |path| field(document_key, path))
+    encode(pattern.keys().take_while(|path| field(document_key, path).is_some()), |path| field(document_key, path))
 }
 
-fn encode<'a>(pattern: &Document, value_at: impl Fn(&str) -> Option<RawBsonRef<'a>>) -> ShardKey {
+/// Whether an event's key may be that of a document which has the key `whole`.
+pub(super) fn begins(of_event: &ShardKey, whole: &ShardKey) -> bool {
+    of_event == whole || of_event.as_ref().zip(whole.as_ref()).is_some_and(|(start, whole)| whole.starts_with(start))
+}
+
+fn encode<'a, 'p>(
+    mut paths: impl Iterator<Item = &'p String>,
+    value_at: impl Fn(&str) -> Option<RawBsonRef<'a>>,
+) -> ShardKey {
     let mut bytes = Vec::new();
-    let encoded =
-        pattern.keys().try_for_each(|path| key::encode(value_at(path).unwrap_or(RawBsonRef::Null), &mut bytes));
+    let encoded = paths.try_for_each(|path| key::encode(value_at(path).unwrap_or(RawBsonRef::Null), &mut bytes));
     encoded.ok().map(|()| bytes)
 }

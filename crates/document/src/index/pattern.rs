@@ -16,6 +16,8 @@ pub struct KeyPattern {
     /// Those of the document, and then a capped collection's position if `ends_in_position`.
     pub(crate) fields: Vec<Field>,
     ends_in_position: bool,
+    /// How many fields a shard key had before it was first refined. Absent if it never has been.
+    unrefined_fields: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,7 +60,19 @@ impl KeyPattern {
         ensure!(!fields.is_empty(), CannotCreateIndex, "Index keys cannot be empty.");
         let hashed = fields.iter().filter(|field| field.order == Order::Hashed).count();
         ensure!(hashed <= 1, 31303, "A maximum of one index field is allowed to be hashed but found {hashed}");
-        Ok(Self { document: pattern.to_owned(), fields, ends_in_position: false })
+        Ok(Self { document: pattern.to_owned(), fields, ends_in_position: false, unrefined_fields: None })
+    }
+
+    /// Makes it a shard key that began with this many fields. Its bounds are then encoded as they were before it had more.
+    pub fn refined_from(self, unrefined_fields: Option<usize>) -> Self {
+        Self { unrefined_fields, ..self }
+    }
+
+    /// The pattern that has no more than this many of its fields.
+    pub fn first_fields(&self, count: usize) -> Self {
+        let fields = self.listed().iter().take(count).cloned().collect();
+        let document = self.document.iter().flatten().take(count).collect();
+        Self { document, fields, ends_in_position: false, unrefined_fields: self.unrefined_fields }
     }
 
     pub(crate) fn ends_in_position(&self) -> bool {
@@ -113,7 +127,18 @@ impl KeyPattern {
 
     /// The document's one key. A missing field counts as null, and an array is an error.
     pub fn shard_key(&self, document: &RawDocument) -> Result<Vec<u8>> {
-        let values = self.shard_key_values(document)?;
+        self.encode_values(self.shard_key_values(document)?)
+    }
+
+    /// As `shard_key`, for a version that is stored already, and may be from before the key was refined. An array counts as
+    /// `MinKey`, so that the fields before it still say who owns the document. It is empty if it cannot be encoded.
+    pub fn placing_key(&self, document: &RawDocument) -> Vec<u8> {
+        let values = self.fields.iter().map(|field| path::descend(document.into(), &field.path).0);
+        let values = values.map(|value| if value.is_array() { Value::MIN_KEY } else { value });
+        self.encode_values(values.collect()).unwrap_or_default()
+    }
+
+    fn encode_values(&self, values: SmallVec<[Value<'_>; 4]>) -> Result<Vec<u8>> {
         // Finding the values is left out, so that no document's size can cost it its key.
         work::bounded(|| {
             let mut key = Vec::with_capacity(32);
@@ -171,9 +196,17 @@ impl KeyPattern {
         let fits = bound.len() == self.listed().len()
             && self.paths().map(|path| bound.get(path)).all(|value| !value.is_missing() && !value.is_array());
         ensure!(fits, BadValue, "{bound} is not a value of the shard key {}", Value::from(&self.document));
+        // No key lies between a bound that ends in `MinKey` and the same without it.
+        let mut fields = self.listed();
+        while let Some((last, rest)) = fields.split_last()
+            && self.unrefined_fields.is_some_and(|count| rest.len() >= count)
+            && bound.get(&*last.path).kind == Kind::MinKey
+        {
+            fields = rest;
+        }
         work::bounded(|| {
             let mut key = Vec::new();
-            for field in self.listed() {
+            for field in fields {
                 let start = key.len();
                 key::append(bound.get(&*field.path), &mut key);
                 if field.order == Order::Descending {

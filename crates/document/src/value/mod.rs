@@ -40,6 +40,7 @@ pub(crate) struct Value<'a> {
 impl<'a> Value<'a> {
     pub(crate) const MISSING: Self = Self { kind: Kind::Missing, bytes: &[] };
     pub(crate) const NULL: Self = Self { kind: Kind::Null, bytes: &[] };
+    pub(crate) const MIN_KEY: Self = Self { kind: Kind::MinKey, bytes: &[] };
     pub(crate) const UNDEFINED: Self = Self { kind: Kind::Undefined, bytes: &[] };
     pub(crate) const EMPTY_DOCUMENT: Self = Self { kind: Kind::Document, bytes: &[5, 0, 0, 0, 0] };
     pub(crate) const EMPTY_ARRAY: Self = Self { kind: Kind::Array, bytes: &[5, 0, 0, 0, 0] };

@@ -26,6 +26,7 @@ mod permits;
 mod provisional;
 mod quota;
 mod ranges;
+mod refinement;
 mod rename;
 mod renewal;
 mod repair;

@@ -11,8 +11,12 @@
 //! An `_id` is all that a document keeps when it changes its shard key. So a twin can be followed only if all the other
 //! matches with its `_id` have stayed where they were.
 //!
+//! A document that was found before the shard key was refined is named by too short a key. It is given its whole name, by a read
+//! of the time when it was found, before it is written or compared with any that was found later.
+//!
 //! A document may have gone again each time that it is found. The write then gets the right of way; see `starvation`.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
@@ -50,6 +54,8 @@ struct ManyWrite<'a> {
     route: Arc<Route>,
     scan: Scan,
     scanned_at: Timestamp,
+    /// How often the shard key had been refined when the scan began.
+    refinements: usize,
     /// To be written before the scan goes on. Each is a `Target::only`.
     found: VecDeque<Document>,
     /// Present while it follows documents with the right of way, which only its transactions can use.
@@ -77,7 +83,10 @@ impl Operation {
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
         self.read_only = false;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
-        ManyWrite { operation: self, write, route, scan, scanned_at, found, seniority: None, total }.run().await?;
+        let refinements = route.earlier_keys().len();
+        ManyWrite { operation: self, write, route, scan, scanned_at, refinements, found, seniority: None, total }
+            .run()
+            .await?;
         Ok((total.matched > 0 || !write.is_upsert()).then(|| std::mem::take(total)))
     }
 }
@@ -126,10 +135,20 @@ impl ManyWrite<'_> {
 
     /// Returns those that it has missed again.
     async fn try_again(&mut self, missed: Vec<Document>) -> Result<Vec<Document>, Cause> {
-        let (carried, missed) = self.cross_moves(self.filter()?, missed, Timestamp::MAX).await?;
-        self.found.extend(carried);
-        if !missed.is_empty() {
-            self.follow(&missed).await?;
+        loop {
+            let (route, queued) = (self.route.clone(), self.found.len());
+            let sought = self.seek(missed.clone()).await;
+            // A read may have gone on by a later route, and named some documents by a longer key than the others.
+            let latest = self.operation.worker.routes().get(&route.entry().namespace);
+            if latest.is_some_and(|it| {
+                it.entry().id == route.entry().id && it.earlier_keys().len() > self.route.earlier_keys().len()
+            }) {
+                self.update_route().await?;
+            }
+            if self.route.earlier_keys().len() == route.earlier_keys().len() {
+                break sought?;
+            }
+            self.found.truncate(queued);
         }
         let mut missed = Vec::new();
         while !self.found.is_empty() {
@@ -137,6 +156,50 @@ impl ManyWrite<'_> {
             missed.extend(self.write_each(&ids).await?);
         }
         Ok(missed)
+    }
+
+    /// Queues the missed documents that still match, as they are now named.
+    async fn seek(&mut self, mut missed: Vec<Document>) -> Result<(), Cause> {
+        self.lengthen_names(&mut missed).await?;
+        let (carried, missed) = self.cross_moves(self.filter()?, missed, Timestamp::MAX).await?;
+        self.found.extend(carried);
+        if missed.is_empty() { Ok(()) } else { self.follow(&missed).await }
+    }
+
+    /// Gives each document the whole of the route's shard key, if that has been refined since the scan began.
+    async fn lengthen_names(&mut self, ids: &mut [Document]) -> Result<(), Cause> {
+        let mut refinements = self.refinements;
+        while self.route.earlier_keys().len() > refinements {
+            if self.operation.transaction().is_some() {
+                return Err(Cause::new(
+                    Code::WriteConflict,
+                    "Write conflict: the shard key was refined during this write",
+                ));
+            }
+            refinements = self.route.earlier_keys().len();
+            let mut places_by_time = BTreeMap::<_, Vec<_>>::new();
+            for (place, id) in ids.iter().enumerate() {
+                places_by_time
+                    .entry(DocumentIncarnation::of(id).map_or(self.scanned_at, |it| it.0))
+                    .or_default()
+                    .push(place);
+            }
+            for (time, places) in places_by_time {
+                let short = Vec::from_iter(places.iter().map(|&place| ids[place].clone()));
+                let (whole, _) = Box::pin(self.find_by_id(&shared(rawdoc! {}), &short, Some(time), Yield::Ids)).await?;
+                let whole = BTreeMap::from_iter(whole.into_iter().map(|id| (name_of(&id), id)));
+                for place in places {
+                    // No two documents had the same `_id` and the same shorter key at that time.
+                    let name = name_of(&ids[place]);
+                    let next =
+                        whole.range(&name..).next().filter(|((id, key), _)| *id == name.0 && key.starts_with(&name.1));
+                    if let Some((_, id)) = next {
+                        ids[place] = DocumentIncarnation(time).add_to(id);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// To a transaction, a document that has left since its snapshot is a write conflict.
@@ -215,8 +278,11 @@ impl ManyWrite<'_> {
         turned_away: &mut TurnedAway,
     ) -> Result<Vec<Document>, Cause> {
         let (mut numbers, mut missed) = (Vec::from_iter(0..ids.len() as u32), Vec::new());
-        let mut failure = None;
+        let (mut failure, mut ids) = (None, Cow::Borrowed(ids));
         while !numbers.is_empty() {
+            if self.route.earlier_keys().len() > self.refinements {
+                self.lengthen_names(ids.to_mut()).await?;
+            }
             let mut round = Round::default();
             for number in numbers.drain(..) {
                 let id = &ids[number as usize];

@@ -82,7 +82,7 @@ impl Operation {
 impl WriteOp {
     /// Errs towards yes. A transaction's other statements must not pass such a write, nor be passed by it; see `order`.
     pub(super) fn may_change_key(&self, route: &Route) -> bool {
-        let (WriteOp::Update { update, upsert, .. }, Some(key)) = (self, route.shard_key()) else { return false };
+        let (WriteOp::Update { update, upsert, .. }, Some(key)) = (self, route.fixed_key()) else { return false };
         // An `_id` never changes, but an upsert's filter may give only a part of the one that it makes.
         let is_fixed = |path: &str| path == "_id" || !upsert && path.starts_with("_id.");
         let mut roots = key.paths().filter(|path| !is_fixed(path)).filter_map(|path| path.split('.').next());

@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bson::raw::CString;
+use bson::raw::{CStr, CString};
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Route, SystemCollection};
-use waybill_document::{Code, KeyPattern, Version, encode_id, field, trusted};
+use waybill_document::{Code, KeyPattern, Version, compare, encode_id, field, trusted};
 use waybill_protocol::{
     Change, Document, GroupId, Query, Replicated, Statement, StatementResult, Writer, Yield, document_key,
 };
@@ -74,9 +74,16 @@ impl Operation {
         let query = Query { filter: shared(rawdoc! { "_id": equal }), sort: None, hint: None };
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Documents)).await?;
         let mut found = None;
-        // Under a collation, the filter finds other `_id`s too.
+        // Under a collation, the filter finds other `_id`s too. A key from before a refinement tells twins apart.
+        let is_meant = |document: &Document| {
+            let own = document_key(Some(pattern.as_document().as_bytes()), document);
+            let is_own = |(path, value): (&CStr, _)| {
+                field(&own, path.as_str()).is_none_or(|it| compare(it, value).is_ok_and(|order| order.is_eq()))
+            };
+            id_of(document) == id_of(&change.key) && trusted(&change.key).iter().flatten().all(is_own)
+        };
         while let Some((_, document)) = scan.next(self).await? {
-            found = found.or(Some(document).filter(|it| id_of(it) == id_of(&change.key)));
+            found = found.or(Some(document).filter(is_meant));
         }
         let before = found.ok_or_else(|| lacks_key(route))?;
         let stays = |after: &RawDocument| pattern.has_identical_shard_keys(trusted(&before), after);
@@ -155,10 +162,11 @@ impl SourceChange {
     }
 
     /// Its group recorded it without the shard key, just after the collection was sharded, and the standby has spread the collection since.
+    /// Or it lacks the fields that a refinement has just added.
     fn is_unplaced(&self, route: &Route) -> bool {
         let lacks = |pattern: &KeyPattern| pattern.paths().any(|path| field(trusted(&self.key), path).is_none());
         !matches!(self.kind, SourceChangeKind::Insert(_))
-            && route.groups().len() > 1
+            && (route.groups().len() > 1 || !route.earlier_keys().is_empty())
             && route.shard_key().is_some_and(lacks)
     }
 

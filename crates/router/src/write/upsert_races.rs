@@ -5,6 +5,8 @@
 //! Rivals that insert in one group meet there; see `Change::InsertUnmatched`. Those that give an `_id` also lock it in the other groups.
 //! But under a collation they may spell the key differently, and so agree on neither a group nor a lock. They first lock a *turn*:
 //! an `_id` that no document can have, made from the key as the collation sees it. With its turn, an upsert searches again at the present.
+//!
+//! Once a shard key has been refined, those that give the first key may insert in different groups, and so they do the same.
 
 use std::sync::Arc;
 
@@ -90,7 +92,7 @@ fn has_own_spellings(route: &Route, filter: &Filter) -> bool {
 /// Whether an upsert must search again once it has its locks: it gives a key, but a rival's document would be no duplicate.
 pub(super) fn must_search_again(route: &Route, text: &Document) -> bool {
     let gives_key = |filter: Filter| {
-        route.shard_key().is_none_or(|key| key.paths().all(|path| filter.given(path).is_some()))
+        route.first_key().is_none_or(|key| key.paths().all(|path| filter.given(path).is_some()))
             || filter.given("_id").is_some() && filter.equality("_id").is_none()
     };
     !route.names_one_document(trusted(text)) && Filter::parse(trusted(text)).is_ok_and(gives_key)
@@ -98,10 +100,13 @@ pub(super) fn must_search_again(route: &Route, text: &Document) -> bool {
 
 fn turns(route: &Route, filter: &Filter, id: Option<&Document>, searches_again: bool) -> Result<Vec<Document>, Cause> {
     // Many documents share a shard key. Its turn serves only a second search, and only if no `_id` tells rivals from strangers.
-    let pattern = route.shard_key().filter(|_| searches_again && filter.given("_id").is_none());
+    let pattern = route.first_key().filter(|_| searches_again && filter.given("_id").is_none());
     let shard_key: Option<Vec<_>> = pattern.and_then(|key| key.paths().map(|path| filter.given(path)).collect());
     let id = Vec::from_iter(id.and_then(|id| field(trusted(id), "_id")));
-    let mut turns = Vec::from_iter(turn(filter.collation(), &shard_key.unwrap_or_default())?);
+    let mut turns = Vec::from_iter(match shard_key {
+        Some(values) if !route.earlier_keys().is_empty() => Some(turn_named(&encoded(filter.collation(), &values)?)),
+        values => turn(filter.collation(), &values.unwrap_or_default())?,
+    });
     for collation in [filter.collation(), route.binding().collation()] {
         turns.extend(turn(collation, &id)?);
     }
@@ -109,16 +114,19 @@ fn turns(route: &Route, filter: &Filter, id: Option<&Document>, searches_again: 
     Ok(turns)
 }
 
-/// As `{_id}`. A key that has only one spelling needs none.
+/// A key that has only one spelling needs none.
 fn turn(collation: Collation, values: &[RawBsonRef]) -> Result<Option<Document>, Cause> {
-    let encoded = |collation: Collation| {
-        let mut key = Vec::new();
-        values.iter().try_for_each(|value| collation.encode(*value, &mut key)).map(|()| key)
-    };
-    let bytes = &encoded(collation)?;
-    if *bytes == encoded(Collation::SIMPLE)? {
-        return Ok(None);
-    }
+    let key = encoded(collation, values)?;
+    Ok((key != encoded(Collation::SIMPLE, values)?).then(|| turn_named(&key)))
+}
+
+fn encoded(collation: Collation, values: &[RawBsonRef]) -> Result<Vec<u8>, Cause> {
+    let mut key = Vec::new();
+    values.iter().try_for_each(|value| collation.encode(*value, &mut key)).map(|()| key)
+}
+
+/// As `{_id}`.
+fn turn_named(bytes: &[u8]) -> Document {
     let hash = key::hash_scalar(RawBsonRef::Binary(RawBinaryRef { subtype: BinarySubtype::Generic, bytes }));
-    Ok(Some(rawdoc! { "_id": [hash] }.into_bytes().into()))
+    rawdoc! { "_id": [hash] }.into_bytes().into()
 }

@@ -55,6 +55,7 @@ mod permits;
 mod precommitted;
 mod reads;
 mod receipts;
+mod refinements;
 mod renames;
 mod renewals;
 mod replays;

@@ -182,6 +182,11 @@ impl CollectionState {
 
     /// The shard key that a document must have a valid value for, in order to be written.
     pub(crate) fn required_key(&self) -> Option<&KeyPattern> {
+        self.coming_shard_key.as_deref().or(self.shard_key.as_deref())
+    }
+
+    /// The key that its listing is by. A refinement changes that only as it takes effect.
+    pub(crate) fn listed_key(&self) -> Option<&KeyPattern> {
         self.shard_key.as_deref().or(self.coming_shard_key.as_deref())
     }
 

@@ -41,7 +41,7 @@ impl Data {
 
     /// Accounts for the ranges that the collection's next definition says have arrived, or never will.
     pub(crate) fn settle_orphan_ranges(&mut self, env: &Env, log: &mut Log, next: &CollectionState) {
-        let (required_key, next) = (next.required_key(), &next.definition);
+        let (listed_key, next) = (next.listed_key(), &next.definition);
         let has_ended = |id| next.dropped || next.ownership.begun.has_ended(id);
         let moved_at = next.ownership.moved_at();
         if moved_at != Timestamp::ZERO {
@@ -50,7 +50,7 @@ impl Data {
             log.cover(env, moved_at);
         }
         let Some(held) = self.collections.known(next.id).cloned() else { return };
-        if held.required_key().is_some_and(|key| next.dropped || Some(key) != required_key) {
+        if held.listed_key().is_some_and(|key| next.dropped || Some(key) != listed_key) {
             remove_listing(log, next.id);
         }
         if next.dropped {
@@ -69,6 +69,9 @@ impl Data {
                 }
                 orphan_ranges.tidy_since = orphan_ranges.tidy_since.max(moved_at);
             });
+        }
+        if !next.dropped && held.is_refined_by(next) {
+            self.change_orphan_ranges(env, log, next.id, |orphan_ranges| orphan_ranges.list_afresh(next.id));
         }
     }
 }

@@ -42,8 +42,7 @@ impl Data {
             sweeps.push(if is_listed { Sweep::new(held, keys) } else { Sweep { keys, rest: Walk::over_all(next.id) } });
         }
         if !is_listed && sweeps.is_empty() {
-            let no_keys = KeySpan { start: Bytes::new(), end: Some(Bytes::new()) };
-            sweeps.push(Sweep { keys: no_keys, rest: Walk::over_all(next.id) });
+            sweeps.push(Sweep::only_listing(next.id));
         }
         sweeps
     }

@@ -264,7 +264,7 @@ impl Data {
         }
         if let Some(collection) = self.collections.live(key.collection()) {
             let may_change_key = keeps_key_under != Some(collection.definition.version);
-            if let Some(shard_key) = collection.required_key().filter(|_| may_change_key) {
+            if let Some(shard_key) = collection.listed_key().filter(|_| may_change_key) {
                 relist(log, shard_key, &key, [before.body.as_ref(), after.as_ref()], time);
             }
             observer.note_version(log, collection, &key, before.body.as_ref(), after.as_ref());

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use waybill_document::{Filter, trusted};
-use waybill_protocol::{Change, CollectionId, GroupId, KeySpan, MoveId, Replicated, Rule, Timestamp};
+use waybill_protocol::{Change, Collection, CollectionId, GroupId, KeySpan, MoveId, Replicated, Rule, Timestamp};
 
 use crate::base::keys::DocumentKey;
 use crate::data::Data;
@@ -56,6 +56,14 @@ impl OrphanRanges {
         self.inbound.iter().map(|inbound| &inbound.keys).chain(self.sweeps.iter().map(|sweep| &sweep.keys))
     }
 
+    /// For a collection whose listing has been removed. Each sweep starts again, and lists every document as it passes it.
+    pub(super) fn list_afresh(&mut self, collection: CollectionId) {
+        if self.sweeps.is_empty() {
+            self.sweeps.push(Sweep::only_listing(collection));
+        }
+        self.sweeps.iter_mut().for_each(|sweep| sweep.rest = Walk::over_all(collection));
+    }
+
     /// Whether it differs only in how far its migrations have got. Each document's key is checked under both.
     pub(crate) fn is_a_step_from(&self, earlier: &Self) -> bool {
         !self.is_tidy() && !earlier.is_tidy() && self.twinned == earlier.twinned
@@ -65,6 +73,12 @@ impl OrphanRanges {
 impl Sweep {
     pub(crate) fn new(collection: &CollectionState, keys: KeySpan) -> Self {
         Self { rest: Walk::over(collection, &keys), keys }
+    }
+
+    /// It deletes nothing.
+    pub(super) fn only_listing(collection: CollectionId) -> Self {
+        let no_keys = KeySpan { start: Default::default(), end: Some(Default::default()) };
+        Self { keys: no_keys, rest: Walk::over_all(collection) }
     }
 }
 
@@ -80,9 +94,14 @@ impl CollectionState {
             || self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since
     }
 
-    /// Whether a walk by the shard key could miss documents; see `departures`.
+    /// Whether a walk by the shard key could miss documents, as after a refinement; see also `departures`.
     pub(crate) fn is_being_listed(&self) -> bool {
         self.shard_key.is_some() && self.orphan_ranges.sweeps.iter().any(|sweep| !sweep.rest.is_by_listing())
+    }
+
+    /// A sharded collection's key changes in no other way.
+    pub(crate) fn is_refined_by(&self, next: &Collection) -> bool {
+        self.shard_key.is_some() && self.definition.shard_key != next.shard_key
     }
 
     /// A twin can arrive without changing the document in the first place, so a pin on that would not notice.
@@ -98,7 +117,7 @@ impl CollectionState {
 
     /// Empty if the collection is not sharded.
     pub(crate) fn shard_key_of(&self, body: &[u8]) -> Vec<u8> {
-        self.shard_key.as_ref().and_then(|key| key.shard_key(trusted(body)).ok()).unwrap_or_default()
+        self.shard_key.as_ref().map(|key| key.placing_key(trusted(body))).unwrap_or_default()
     }
 
     /// Absent if this group owns the document.

@@ -22,7 +22,7 @@ use crate::data::quantiles::ROWS_PER_PICK;
 use crate::data::rings::Ring;
 use crate::data::search::{Access, Bookmark, Leg, Search};
 use crate::data::trail::Trail;
-use crate::data::twins::listed_places;
+use crate::data::twins::{all_numbered_places, listed_places};
 use crate::data::writes::Writes;
 use crate::env::budget::{BYTES_PER_ROW, rows_in};
 use crate::log::overlay::View;
@@ -231,7 +231,18 @@ impl Run<'_, '_, '_> {
 
     /// The document that a router has named, without reading the others that have its `_id`.
     fn twin(&mut self, first: DocumentKey, shard_key: &[u8]) -> Result<()> {
-        let mut places = listed_places(self.source.view, &first, shard_key)?;
+        let collection = &self.search.collection;
+        let mut places = listed_places(self.source.view, collection, &first, shard_key)?;
+        // A listing that a refinement has made afresh lacks the documents that had gone by then.
+        if self.source.time < collection.orphan_ranges.tidy_since && !collection.can_pin(&first) {
+            let mut is_found = false;
+            for place in places.iter().chain([&first]) {
+                is_found |= self.fetch(place)?.body.is_some_and(|body| collection.shard_key_of(&body) == shard_key);
+            }
+            if !is_found {
+                places = all_numbered_places(self.source.view, &first)?;
+            }
+        }
         for edit in self.source.own.into_iter().flat_map(|own| own.numbered_edits(&first)) {
             let Some(body) = &edit.after else { continue };
             self.searched.rows += 1 + rows_in(body.len());

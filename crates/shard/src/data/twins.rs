@@ -63,17 +63,30 @@ fn hash(bytes: &[u8]) -> u32 {
         as u32
 }
 
-/// The numbered places that hold this shard key, or held it at a time that can still be read.
+/// The numbered places that hold this shard key, or held it at a time that can still be read. While the listing is being made, that could be any.
 pub(crate) fn listed_places(
     view: View<'_>,
+    collection: &CollectionState,
     first: &DocumentKey,
     shard_key: &[u8],
 ) -> Result<Vec<DocumentKey>, StoreError> {
+    if collection.is_being_listed() {
+        return all_numbered_places(view, first);
+    }
     let [start, end] = &first.numbered_entries(IndexId::BY_SHARD_KEY, &stored_key(shard_key));
     let mut rows = view.scan(Scan { table: Table::Indexes, start, end, reverse: false, one_document: false });
     let mut places = Vec::new();
     while rows.advance()? {
         places.push(EntryKey::from_row(rows.key()).ok_or_else(|| damaged("a listing's entry"))?.document());
+    }
+    Ok(places)
+}
+
+pub(crate) fn all_numbered_places(view: View<'_>, first: &DocumentKey) -> Result<Vec<DocumentKey>, StoreError> {
+    let ([start, end], mut places) = (first.numbered_places(), Vec::new());
+    let mut scan = DocumentScan::new(view, start, end, false, Timestamp::MAX);
+    while let Some((place, _)) = scan.next()? {
+        places.push(place);
     }
     Ok(places)
 }
@@ -96,8 +109,15 @@ pub(crate) fn next_place_in_use(
 }
 
 /// Whether a sharded collection may have such a document. No document is read to find out.
-pub(crate) fn is_listed(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -> Result<bool, StoreError> {
-    Ok(listed_first(view, first, shard_key)? || !listed_places(view, first, shard_key)?.is_empty())
+pub(crate) fn is_listed(
+    view: View<'_>,
+    collection: &CollectionState,
+    first: &DocumentKey,
+    shard_key: &[u8],
+) -> Result<bool, StoreError> {
+    Ok(collection.is_being_listed()
+        || listed_first(view, first, shard_key)?
+        || !listed_places(view, collection, first, shard_key)?.is_empty())
 }
 
 fn listed_first(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -> Result<bool, StoreError> {
@@ -116,9 +136,9 @@ impl Places {
         shard_key: &[u8],
     ) -> Result<Self, StoreError> {
         let is_twinned = collection.orphan_ranges.twinned.may_contain(first.encoded_id());
-        let listed = if is_twinned { listed_places(view, &first, shard_key)? } else { Vec::new() };
+        let listed = if is_twinned { listed_places(view, collection, &first, shard_key)? } else { Vec::new() };
         let mut places = Self { first: first.clone(), is_twinned, holding: None, vacant: None, bytes_read: 0 };
-        let may_be_first = listed.is_empty() || listed_first(view, &first, shard_key)?;
+        let may_be_first = listed.is_empty() || collection.is_being_listed() || listed_first(view, &first, shard_key)?;
         for place in listed.into_iter().chain(may_be_first.then_some(first)) {
             let latest = documents.at(view, &place, Timestamp::MAX, false)?;
             places.bytes_read += latest.body.as_ref().map_or(0, |body| body.len());

@@ -5,6 +5,7 @@
 //!
 //! Invariant: in a sharded collection every latest version has its entry, orphans included. Writes keep the listing
 //! from the moment that a key is announced, and `Transfer::ListByKey` adds the older documents before it takes effect.
+//! The exception is `CollectionState::is_being_listed`: a refinement removes the listing, and a sweep makes it again.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -170,8 +171,7 @@ pub(crate) fn relist(
     before_and_after: [Option<&Document>; 2],
     time: Timestamp,
 ) {
-    // A document that has no valid key has no entry. `ListByKey` will fail on it, so the key never takes effect.
-    let [before, after] = before_and_after.map(|body| body.and_then(|body| shard_key.shard_key(trusted(body)).ok()));
+    let [before, after] = before_and_after.map(|body| body.map(|body| shard_key.placing_key(trusted(body))));
     if before != after {
         for (key, state) in [(before, IndexEntry::DeadSince(time)), (after, IndexEntry::Live)] {
             if let Some(entry) = key.map(|key| EntryKey::new(IndexId::BY_SHARD_KEY, &stored_key(&key), document)) {

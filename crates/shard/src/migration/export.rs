@@ -46,7 +46,7 @@ const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
-const LISTING_PAUSE: Duration = Duration::from_millis(50);
+pub(super) const LISTING_PAUSE: Duration = Duration::from_millis(50);
 
 impl Migrations {
     pub(crate) fn offer_range(

@@ -185,7 +185,7 @@ impl Migrations {
     ) -> Result<()> {
         let collection = data.collections().known(first.collection()).expect("the caller found it").clone();
         let view = log.view(store);
-        if body.is_none() && collection.shard_key.is_some() && !is_listed(view, &first, shard_key)? {
+        if body.is_none() && collection.shard_key.is_some() && !is_listed(view, &collection, &first, shard_key)? {
             return Ok(());
         }
         let find = |store: &dyn Store| data.places(log.view(store), &collection, first.clone(), shard_key);

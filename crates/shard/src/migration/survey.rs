@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
-use waybill_document::trusted;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionRef, Sample, Timestamp, Transferred, request};
 use waybill_storage::Store;
 
-use crate::base::halt::Result;
+use crate::base::halt::{Result, fail};
 use crate::base::wait::{Progress, Surveyed, Wait};
 use crate::data::Data;
 use crate::data::edit::rows_to_stage;
@@ -17,6 +17,7 @@ use crate::data::walk::{Limits, Walk, relist};
 use crate::env::Env;
 use crate::log::Log;
 use crate::migration::Migrations;
+use crate::migration::export::LISTING_PAUSE;
 use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 use crate::txn::escrow::Pool;
@@ -40,6 +41,9 @@ impl Migrations {
         let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
             return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
         };
+        if held.is_being_listed() {
+            return Err(Wait::Until(env.now().instant + LISTING_PAUSE).into());
+        }
         let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
         let one_in = (bytes_per_sample / mean_bytes).max(1);
         let (step_rows, busy) = (env.config().rows_per_turn as usize, env.is_busy());
@@ -66,7 +70,7 @@ impl Migrations {
     }
 }
 
-/// Fails on a document that cannot have the key.
+/// Fails on a document that cannot have the key. For a key that is being refined it only checks, since the listing is still in use.
 pub(crate) fn list_by_key(
     env: &mut Env,
     log: &mut Log,
@@ -81,6 +85,11 @@ pub(crate) fn list_by_key(
 ) -> Result<Transferred> {
     let held = data.collections().agreed(log, collection)?;
     let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
+    let is_refining = held.shard_key.is_some();
+    if is_refining && resume.is_none() {
+        // One that was prepared before the announcement may change a new field in place, which no write may once that is in the key.
+        txns.await_whole_commits(env, collection.id, arrived)?;
+    }
     // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
     // check without a break, it waits until they are documents, which it can list in slices.
     let prepared = resume.is_none().then(|| txns.prepared().edits_in(collection.id)).into_iter().flatten();
@@ -101,8 +110,17 @@ pub(crate) fn list_by_key(
     let stretch =
         super::stretch(env, log, data, scheduler, store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |_| true)?;
     for visit in &stretch.documents {
-        key.shard_key(trusted(&visit.body))?;
-        relist(log, key, &visit.key, [None, Some(&visit.body)], Timestamp::ZERO);
+        if !is_refining {
+            key.shard_key(trusted(&visit.body))?;
+            relist(log, key, &visit.key, [None, Some(&visit.body)], Timestamp::ZERO);
+        } else if let (true, Err(unfit)) =
+            (held.shows(&visit.body, Timestamp::MAX), key.shard_key(trusted(&visit.body)))
+        {
+            return Err(fail(
+                Code::InvalidOptions,
+                format!("a document cannot have the refined key: {}", unfit.message),
+            ));
+        }
     }
     Ok(Transferred::Listed { resume: stretch.rest.map(Walk::position), busy: env.is_busy() })
 }

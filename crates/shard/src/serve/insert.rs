@@ -106,7 +106,7 @@ pub(super) fn insert(
     if is_beside_copy || may_be_twin && (is_twinned || occupant.is_some()) {
         let (view, shard_key) = (log.view(context.store), collection.shard_key_of(&document));
         let own = txns.own_writes(context.attempt).map(|own| own.numbered_places(first)).unwrap_or_default();
-        for place in listed_places(view, first, &shard_key)?.iter().chain(&own) {
+        for place in listed_places(view, &collection, first, &shard_key)?.iter().chain(&own) {
             env.charge(1);
             if claim_place(env, log, data, txns, context, place, true)?.1.as_ref().is_some_and(is_duplicate) {
                 return Err(duplicate().into());

@@ -36,7 +36,7 @@ pub(crate) struct Closing(BTreeMap<CollectionId, Instant>);
 pub(crate) fn admits_more_matches(held: &CollectionState, next: &Collection) -> bool {
     let is_enforced = |index: &&Index| index.spec.is_unique() && matches!(index.state.build, Build::Ready(_));
     let is_lost = |index: &Index| next.indexes.iter().all(|kept| kept.id != index.id);
-    held.shard_key.is_none() && next.shard_key.is_some() || held.indexes.iter().filter(is_enforced).any(is_lost)
+    held.definition.shard_key != next.shard_key || held.indexes.iter().filter(is_enforced).any(is_lost)
 }
 
 impl Transactions {

@@ -350,6 +350,8 @@ impl Reply {
             ) => true,
             Some(code) if is_in_yard => yard_refusals(command).contains(&code),
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
+            // A unique index begins with the shorter key, or the sharding has yet to take effect.
+            Some(Code::InvalidOptions | Code::NamespaceNotSharded) if sent("refineCollectionShardKey") => true,
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::IllegalOperation) => {
                 let message = self.0.as_ref().and_then(|body| body.get_str("errmsg").ok()).unwrap_or_default();

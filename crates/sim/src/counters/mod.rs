@@ -145,6 +145,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
         groups: plan.groups,
         changes_groups: false,
         is_crowded: false,
+        refines: false,
     };
     let operator = reshapes.then(|| reshaping.start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;

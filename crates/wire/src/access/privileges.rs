@@ -65,7 +65,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "profile" => Need::Database(Profile),
         "listCollections" | "listDatabases" => Need::Login,
 
-        "enableSharding" | "shardCollection" => Need::Namespace(Shard),
+        "enableSharding" | "shardCollection" | "refineCollectionShardKey" => Need::Namespace(Shard),
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
         "stopShardDraining" | "movePrimary" | "moveCollection" | "abortMove" => Need::Cluster(ManageCluster),
         "balancerStart" | "balancerStop" | "configureBalancer" | "preferZone" => Need::Cluster(ManageCluster),

@@ -134,6 +134,7 @@ fn category(command: &Command, call: &Call) -> Option<Category> {
         name if name.contains("User") || name.contains("Role") => Some(Category::Users),
         "create" | "drop" | "dropDatabase" | "renameCollection" | "collMod" => Some(Category::Collections),
         "createIndexes" | "dropIndexes" | "enableSharding" | "shardCollection" => Some(Category::Collections),
+        "refineCollectionShardKey" => Some(Category::Collections),
         _ => Some(Category::Cluster),
     }
 }

@@ -139,6 +139,7 @@ commands! {
     "listShards" | "listshards": Other, admin, operation(sharding::list_shards);
     "enableSharding" | "enablesharding": Other, admin, direct(sharding::enable_sharding);
     "shardCollection" | "shardcollection": Other, admin, operation(sharding::shard_collection);
+    "refineCollectionShardKey": Other, admin, operation(sharding::refine_collection_shard_key);
     "split": Other, admin, operation(sharding::split);
     "moveChunk" | "movechunk": Other, admin, operation(sharding::move_chunk);
     "moveRange": Other, admin, operation(sharding::move_range);

@@ -88,6 +88,12 @@ pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operat
     Ok(())
 }
 
+pub(super) async fn refine_collection_shard_key(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (namespace, key) = (writable(call.subject()?)?, call.arguments.required("key")?);
+    call.finish_arguments()?;
+    operation.ddl().refine_shard_key(namespace, key).await
+}
+
 pub(super) async fn split(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = writable(call.subject()?)?;
     let range = if call.arguments.peek("middle").is_some() { None } else { Some(chosen_range(call)?) };

@@ -18,6 +18,7 @@ pub(crate) fn defines(command: &Command) -> bool {
     command.kind == Kind::Other
         && (matches!(name, "create" | "drop" | "dropDatabase" | "renameCollection" | "collMod" | "shardCollection")
             || matches!(name, "createIndexes" | "dropIndexes" | "restoreOutcomes" | "forgetUnknownOutcomes")
+            || name == "refineCollectionShardKey"
             || name.ends_with("ErasedOutcomes")
             || (name.contains("User") || name.contains("Role")) && !name.ends_with("Info"))
 }

@@ -155,7 +155,9 @@ impl Catalog<'_> {
                     same.for_each(|index| *index = IndexSpec::listed(changed));
                 }
             }
-            "shardCollection" => definition.shard_key = Some(description?.get_document("shardKey")?.try_into()?),
+            "shardCollection" | "refineCollectionShardKey" => {
+                definition.shard_key = Some(description?.get_document("shardKey")?.try_into()?)
+            }
             kind => bail!("it has an event of the kind {kind}, which this version of Waybill does not know"),
         }
         let name = name_in(event, "to").unwrap_or(name);

@@ -27,7 +27,7 @@ use crate::backup::lost_group::Inventory;
 use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
-use crate::backup::shard_keys::{key_of_document, key_of_event};
+use crate::backup::shard_keys::{begins, key_of_document, key_of_event};
 use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, check_open};
 use crate::definition::{Definition, STAGING};
@@ -243,7 +243,8 @@ impl Twins {
         // A change from before the collection was sharded lacks the shard key, but there were no twins then.
         let is_meant = |it: &Version| {
             self.0.len() == 1
-                || shard_key.is_some_and(|paths| key_of_document(&it.document, paths) == key_of_event(key, paths))
+                || shard_key
+                    .is_some_and(|paths| begins(&key_of_event(key, paths), &key_of_document(&it.document, paths)))
         };
         match (event.get_str("operationType")?, self.0.iter().position(is_meant)) {
             ("insert", _) => self.add(event.get_document("fullDocument")?),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::backup::shard_keys::ShardKey;
+use crate::backup::shard_keys::{ShardKey, begins};
 
 /// What tells one namesake from another.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +25,7 @@ pub(super) struct Namesakes {
 }
 
 pub(super) struct Departure {
-    /// Absent if the collection was not yet sharded, and so had no twins.
+    /// Absent if the collection was not yet sharded, and so had no twins. One from before a refinement lacks the last fields.
     pub(super) key: Option<ShardKey>,
     /// It may have been a change of shard key, whose other half is lost.
     pub(super) may_be_move: bool,
@@ -43,7 +43,7 @@ pub(super) enum Verdict {
 impl Namesakes {
     /// For a document whose shard key in the backup is in a lost range.
     pub(super) fn judge_lost(&self, own: &Place) -> Verdict {
-        let is_others = |key: &ShardKey| *key != own.key && self.in_backup.iter().any(|it| it.key == *key);
+        let is_others = |key: &ShardKey| !begins(key, &own.key) && self.in_backup.iter().any(|it| begins(key, &it.key));
         if self.live.contains(own) || self.newcomers().any(|it| it.key == own.key) {
             Verdict::IsThere
         } else if self.was_deleted(own) {
@@ -79,6 +79,6 @@ impl Namesakes {
     }
 
     fn was_deleted(&self, own: &Place) -> bool {
-        self.deleted.iter().any(|it| !it.may_be_move && it.key.as_ref().is_none_or(|key| *key == own.key))
+        self.deleted.iter().any(|it| !it.may_be_move && it.key.as_ref().is_none_or(|key| begins(key, &own.key)))
     }
 }

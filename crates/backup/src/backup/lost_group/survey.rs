@@ -88,7 +88,7 @@ impl<'a> Survey<'a> {
         let (all, mut noted, pattern) = (deletions.of(self.loss), self.deletions_noted.lock(), &self.loss.shard_key);
         let precedes_a_loss = |time: Timestamp| self.losses.iter().any(|loss| time < loss.time);
         for Deletion { document_key, time, is_in_transaction } in &all[std::mem::replace(&mut *noted, all.len())..] {
-            let was_sharded = pattern.keys().all(|path| field(document_key, path).is_some());
+            let was_sharded = pattern.keys().next().is_none_or(|path| field(document_key, path).is_some());
             self.namesakes.lock().entry(self.name_of(document_key)?).or_default().deleted.push(Departure {
                 key: was_sharded.then(|| key_of_event(document_key, pattern)),
                 may_be_move: *is_in_transaction

@@ -12,7 +12,7 @@ use waybill_protocol::RESTORING_OPTION;
 use super::follow::NeedsCopy;
 use super::records::{Checkpoint, Followed, record};
 use super::target::read_records;
-use crate::client::{Client, code_of, documents};
+use crate::client::{ADMIN, Client, code_of, documents};
 use crate::definition::{Definition, NAMESPACE_EXISTS, without};
 
 const DROPPED_KEPT: usize = 64;
@@ -121,6 +121,10 @@ fn change(client: &mut Client, known: &Followed, kind: &str, event: &RawDocument
         }
         "shardCollection" => {
             Definition { shard_key: Some(description?.get_document("shardKey")?.try_into()?), ..held }.shard(client)?
+        }
+        "refineCollectionShardKey" => {
+            let key = description?.get_document("shardKey")?.to_owned();
+            client.change(ADMIN, &rawdoc! {"refineCollectionShardKey": known.ns.as_str(), "key": key})?;
         }
         "modify" => {
             let mut command = rawdoc! {"collMod": held.name.as_str()};

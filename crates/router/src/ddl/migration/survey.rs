@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Run};
-use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, Sample, request};
+use waybill_protocol::{CollectionId, CollectionRef, GroupId, Instant, KeySpan, Sample, request};
 
 use crate::ddl::Ddl;
 use crate::error::Cause;
@@ -110,9 +110,9 @@ impl Ddl {
         Ok(survey.bytes)
     }
 
-    /// For an unsharded collection whose shard key has been announced. Fails if a document cannot have that key.
-    pub(crate) async fn list_by_coming_key(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        let (collection, group) = (entry.definition().reference(), entry.layout.ranges[0].group);
+    /// For a collection whose shard key has been announced. Fails if a document of the group's cannot have that key.
+    pub(crate) async fn list_by_coming_key(&self, entry: &CollectionEntry, group: GroupId) -> Result<(), Cause> {
+        let collection = CollectionRef { id: entry.id, version: entry.definition().version_in(group) };
         let (mut next, mut last_took) = (None, Duration::ZERO);
         loop {
             let (began, step) = (self.now().instant, request::ListByKey { collection, last_took, resume: next });
