@@ -15,6 +15,7 @@ mod kept_pages;
 mod layers;
 mod long_keys;
 mod moves;
+mod overtaken;
 mod plans;
 mod prefetch;
 mod prepared;

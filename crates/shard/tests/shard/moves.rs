@@ -11,6 +11,7 @@ use waybill_protocol::*;
 use waybill_protocol::{Records, request};
 use waybill_shard::{Activity, Scanned, ShardConfig};
 
+use crate::overtaken::overtaken;
 use crate::prepared::{prepare, write_all};
 use crate::primary::{GROUP, LINK, Primary, ROUTER, bytes, delete, page, query, update};
 
@@ -194,6 +195,29 @@ fn run_jobs(primary: &mut Primary) -> Vec<Scanned> {
     jobs.into_iter().map(|job| job.run(&primary.store, &Activity::default())).collect()
 }
 
+/// When a write falls, beside a worker's read of a range.
+#[derive(Clone, Copy)]
+enum Moment {
+    AfterTheRead,
+    /// The read has the listing as it was, and has yet to look at the documents.
+    Midway,
+}
+
+/// As `run_jobs`, and it calls `write` once, whether or not there is a job.
+fn run_jobs_beside(primary: &mut Primary, moment: Moment, write: impl FnOnce(&mut Primary)) -> Vec<Scanned> {
+    let mut write = Some(write);
+    let mut write_once = |primary: &mut Primary| write.take().into_iter().for_each(|write| write(primary));
+    let mut found = Vec::new();
+    if matches!(moment, Moment::Midway)
+        && let Some(job) = primary.shard.poll_scan()
+    {
+        found.push(job.run(&overtaken(primary, &mut write_once), &Activity::default()));
+    }
+    found.extend(run_jobs(primary));
+    write_once(primary);
+    found
+}
+
 fn await_batch(primary: &mut Primary, export: RequestId, mut found: Vec<Scanned>) -> (MigrationBatch, Backlog) {
     for _ in 0..5000 {
         found.into_iter().for_each(|it| primary.shard.handle_scanned(&primary.store, primary.now, it).unwrap());
@@ -212,7 +236,9 @@ fn await_batch(primary: &mut Primary, export: RequestId, mut found: Vec<Scanned>
 #[test]
 fn a_donors_worker_packs_beside_writes_and_no_copy_is_sent_after_a_newer_one() {
     const BATCH: i32 = 40;
-    for upset in [1, 7] {
+    for (upset, moment) in
+        [(1, Moment::AfterTheRead), (7, Moment::AfterTheRead), (1, Moment::Midway), (7, Moment::Midway)]
+    {
         let mut primary = sharded_with(GROUP, true);
         (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
         let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), BTreeMap::new());
@@ -229,11 +255,12 @@ fn a_donors_worker_packs_beside_writes_and_no_copy_is_sent_after_a_newer_one() {
             }
             let last_took = Duration::from_secs(1);
             let export = primary.send(request::Export { step, is_ahead: false, gentle: false, last_took });
-            let found = run_jobs(&mut primary);
-            if sequence == upset {
-                primary.write(scan(packed));
-                assert!(primary.answer(export).is_none());
-            }
+            let found = run_jobs_beside(&mut primary, moment, |primary| {
+                if sequence == upset {
+                    primary.write(scan(packed));
+                    assert!(primary.answer(export).is_none());
+                }
+            });
             let (migration_batch, left) = await_batch(&mut primary, export, found);
             for copy in migration_batch.documents.iter().map(|body| waybill_document::trusted(body)) {
                 copies.insert(copy.get_i32("_id").unwrap(), copy.get_bool("scanned").is_ok());
@@ -244,6 +271,20 @@ fn a_donors_worker_packs_beside_writes_and_no_copy_is_sent_after_a_newer_one() {
         }
         assert!(copies.into_iter().eq((0..10 * BATCH).map(|id| (id, id == packed || changed.contains(&id)))));
     }
+}
+
+#[test]
+fn a_document_that_leaves_the_range_after_its_entry_has_been_read_is_not_sent() {
+    let mut primary = sharded_with(GROUP, true);
+    (0..5).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
+    let (step, _) = offer_range(&mut primary, 0);
+    primary.pass(200);
+    let export = primary.send(request::Export { step, is_ahead: false, gentle: false, last_took: Duration::ZERO });
+    let found = run_jobs_beside(&mut primary, Moment::Midway, |primary| {
+        primary.write(delete(rawdoc! { "_id": 2, "site": 1 }));
+        primary.write(Change::Insert(pallet(2, 0)));
+    });
+    assert_eq!(await_batch(&mut primary, export, found).0.documents, [0, 1, 3, 4].map(|id| pallet(id, 1)));
 }
 
 #[test]
@@ -277,8 +318,9 @@ fn a_copy_ends_as_the_range_whatever_happens_while_a_batch_is_read() {
     let site_key = |body: &Document| {
         KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(waybill_document::trusted(body)).unwrap()
     };
-    for seed in 0..40 {
+    for seed in 0..60 {
         let (mut primary, mut random) = (sharded_with(GROUP, seed >= 10), SmallRng::seed_from_u64(seed));
+        let moment = if seed < 40 { Moment::AfterTheRead } else { Moment::Midway };
         let mut sites = vec![1; 500];
         (0..500).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
         let prefix = primary.collection.id.0.to_be_bytes();
@@ -298,13 +340,18 @@ fn a_copy_ends_as_the_range_whatever_happens_while_a_batch_is_read() {
             let request = request::Export { step, is_ahead, gentle: false, last_took };
             let mut export = primary.send(request.clone());
             for _ in 0..if round < 150 { random.random_range(0..8) } else { 0 } {
-                if random.random() {
-                    found.extend(run_jobs(&mut primary));
-                }
+                let workers_run = random.random();
                 let (id, site) = (random.random_range(0..500), random.random_range(0..3));
                 let old = std::mem::replace(&mut sites[id as usize], site);
-                primary.write(delete(rawdoc! { "_id": id, "site": old }));
-                primary.write(Change::Insert(pallet(id, site)));
+                let write = |primary: &mut Primary| {
+                    primary.write(delete(rawdoc! { "_id": id, "site": old }));
+                    primary.write(Change::Insert(pallet(id, site)));
+                };
+                if workers_run {
+                    found.extend(run_jobs_beside(&mut primary, moment, write));
+                } else {
+                    write(&mut primary);
+                }
             }
             match random.random_range(0..40) {
                 upset @ 0..2 => {
