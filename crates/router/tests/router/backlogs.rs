@@ -331,7 +331,7 @@ fn a_path_that_becomes_longer_is_soon_no_longer_taken_for_a_queue() {
     (0..20).for_each(|_| cluster.run(0, async |client| read(&client, CROWD, 1).await).unwrap());
     cluster.lags.insert(G1, Duration::from_millis(30));
     let crowd = Crowd::start(&mut cluster, 1);
-    cluster.pass(1000);
+    cluster.pass(700);
     assert!(crowd.served_during(|| cluster.pass(100)) >= 2 * CLIENTS);
     assert_eq!(in_line(&cluster, Bottleneck::Group(G1)), 0);
     crowd.disperse(&mut cluster);
