@@ -52,18 +52,22 @@ def pages_read_again(cluster):
     return value(cluster.processes(kind="router")[0], "waybill_pages_read_again_total")
 
 
-def assert_costs(cluster, call, **wanted):
+def assert_costs(cluster, collection, call, **wanted):
     """`call` runs a query, and gives its shape's entry. A group may be asked for a page again, at the later time that another has reached,
-    and that counts too. So every call must add exactly `wanted` to the sums, unless its router counted such a page meanwhile."""
-    before, exact = sums(call(0), *wanted), 0
-    for number in range(1, CALLS + 1):
+    and that counts too. So every call must add exactly `wanted` to the sums, unless its router counted such a page meanwhile.
+    This gives the entry as the first call left it."""
+    earlier = shapes(collection, command="find")
+    before, exact, entries = sums(earlier[0], *wanted) if earlier else [0] * len(wanted), 0, []
+    for number in range(CALLS):
         again = pages_read_again(cluster)
-        after = sums(call(number), *wanted)
+        entries.append(call(number))
         again = pages_read_again(cluster) - again
+        after = sums(entries[-1], *wanted)
         added = {name: new - old for name, old, new in zip(wanted, before, after, strict=True)}
-        assert all(cost <= added[name] <= cost * (1 + again) for name, cost in wanted.items()), (added, again)
+        assert all(cost <= added[name] <= cost * (1 + again) for name, cost in wanted.items()), (number, added, again)
         before, exact = after, exact + (added == wanted)
     assert exact, "every call read a page again"
+    return entries[0]
 
 
 def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(cluster, pallets):
@@ -72,21 +76,20 @@ def test_a_scan_is_pointed_out_until_the_suggested_index_is_made(cluster, pallet
         [entry] = shapes(pallets, command="find")
         return entry
 
-    assert_costs(cluster, run, docsExamined=1000, docsMatched=10)
+    assert_costs(cluster, pallets, run, docsExamined=1000, docsMatched=10)
     [entry] = shapes(pallets, command="find")
-    assert (entry["metrics"]["execCount"], entry["planSummary"]) == (CALLS + 1, "COLLSCAN")
-    assert sums(entry, "keysExamined", "groupsAsked") == [0, 3 * (CALLS + 1)]
+    assert (entry["metrics"]["execCount"], entry["planSummary"]) == (CALLS, "COLLSCAN")
+    assert sums(entry, "keysExamined", "groupsAsked") == [0, 3 * CALLS]
     scan, wide = entry["advice"]
     assert wide == {"problem": "asksEveryGroup", "shardKey": {"_id": "hashed"}}
     assert list(scan["suggestedIndex"].items()) == [("day", 1), ("site", -1), ("weight", 1)]
 
     pallets.create_index("weight")
-    assert run(3)["advice"][0] == {**scan, "problem": "examinesTooMany"}
-    assert_costs(cluster, run, keysExamined=1000, docsExamined=1000)
+    entry = assert_costs(cluster, pallets, run, keysExamined=1000, docsExamined=1000)
+    assert entry["advice"][0] == {**scan, "problem": "examinesTooMany"}
     pallets.create_index(list(scan["suggestedIndex"].items()))
-    entry = run(4)
+    entry = assert_costs(cluster, pallets, lambda number: run(50 + number), keysExamined=10, docsExamined=10)
     assert (entry["planSummary"], entry["advice"]) == ('IXSCAN { "day": 1, "site": -1, "weight": 1 }', [wide])
-    assert_costs(cluster, lambda number: run(50 + number), keysExamined=10, docsExamined=10)
 
 
 def test_later_batches_and_joins_count_towards_their_query(cluster, pallets):
@@ -95,9 +98,9 @@ def test_later_batches_and_joins_count_towards_their_query(cluster, pallets):
         [entry] = shapes(pallets, command={"$in": ["find", "getMore"]})
         return entry
 
-    assert_costs(cluster, run, docsExamined=1000)
+    assert_costs(cluster, pallets, run, docsExamined=1000)
     [entry] = shapes(pallets, command="find")
-    assert [entry["metrics"]["execCount"], *sums(entry, "groupsAsked")] == [CALLS + 1, 3 * (CALLS + 1)]
+    assert [entry["metrics"]["execCount"], *sums(entry, "groupsAsked")] == [CALLS, 3 * CALLS]
     assert "hush" not in str(entry)
 
     days = pallets.database.days
