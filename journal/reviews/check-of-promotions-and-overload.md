@@ -65,4 +65,13 @@ It wants ten quiet cores, and had eight, on a machine that was also running a fl
 | Two tests of moves (92ef5738) | No. A write now falls before or after a whole read, and never within one. So neither would notice if `RangeRead::run` lost its test of the shard key. That needs a store which takes a write between an entry and its document. They were left so |
 | `promoting_a_second_standby_drains_its_sources_drops` (46a06173) | Stricter: it wants the whole backlog, and so the words "Nothing was lost" are true |
 
-The Rust tests were only read. The two changes made here have had no second reader.
+The Rust tests were only read.
+
+### A second reading, and what was tightened
+
+| Test | Result |
+|---|---|
+| The two tests of moves | Both now also write after a worker has opened the listing, and before it reads the documents. Their earlier cases are unchanged. Without the test of the shard key in `RangeRead::run`, one fails at the first of its 20 new seeds, and so does a new test of just that |
+| `a_path_that_becomes_longer…` | It allows 700 ms, and **600 cannot be restored**: in steps of 10 ms, it fails from 600 to 660 and passes from 670. Since 4ad5deaa the gate tries its floor for longer, and then doubles the limit in place of lifting it, because [lifting let a whole rush in](../decisions/the-gate.md). Its time is simulated, and 30 runs of 30 passed |
+| `test_query_stats.py` (8e7f5a1b) | Right, but it left out the call that makes a shape's entry, and the first after each index is built, which b746c952 had checked. Those are now checked too. Its three tests passed 40 times each, at a load of about 40 |
+| The judging of `flood` (735165ca) | Right, by reading and by its own cases. It is looser than b746c952's on purpose, and only for the 10 s after a wave has filled a group. A batch that spans groups counts for each of them when it is answered, which is slightly lenient. A transaction counts for none, which is slightly strict, but only one command in eight is a transaction. No flood was run again |
