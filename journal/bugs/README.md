@@ -166,6 +166,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A promotion could not tell a stopped source's drops apart](backups/bug-interrupted_promotion_drains_the_emptying_of_its_source.md) | 2027-01-10 | fixed |
 | [A promotion just as a `$out` began left a temporary collection](backups/bug-promotion_leaves_a_temporary_collection.md) | 2027-01-10 | fixed |
 | [A restored number runs again, for a user whom format 20 had dropped](backups/bug-dropped_users_restored_number_runs_again.md) | 2027-01-10 | fixed |
+| [A stopped source never answered a write without the shard key](backups/bug-stopped_source_never_answers_a_write_without_the_shard_key.md) | 2027-01-10 | fixed |
 | [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
 | [An import doubled a key that its target guards](backups/bug-import_doubles_a_key_that_its_target_guards.md) | 2027-01-10 | fixed |
 | [An import ignored an offset of whole hours](backups/bug-import_ignores_an_offset_of_whole_hours.md) | 2027-01-10 | fixed |

@@ -2,7 +2,7 @@
 //!
 //! Invariant: no router caches the mode. Groups enforce it, the catalog's too: a change there names the `Writer` that it is made for.
 
-use waybill_protocol::{ClusterMode, GroupId, VersionGate, Writer, request};
+use waybill_protocol::{ClusterMode, GroupId, ModeKind, VersionGate, Writer, request};
 
 use super::{Routing, Terms};
 use crate::error::Cause;
@@ -27,6 +27,11 @@ impl Routing {
             return Ok(ClusterMode::default());
         }
         self.call(GroupId::CATALOG, request::ChangeMode::default(), None).await
+    }
+
+    /// For a commit that a group has refused for its mode. If the cluster has been stopped, no rerun could succeed, and this gives the error.
+    pub(crate) async fn refusal_if_stopped(&self) -> Option<Cause> {
+        self.cluster_mode().await.ok().filter(|mode| mode.kind == ModeKind::Stopped)?.admit(Writer::Client).err()
     }
 
     /// For a group that is joining, or has been vouched for. It was listed before `to` was read, so it hears of any later change as the others do.
