@@ -868,6 +868,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
 | [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
 | [An archive doubts the last writes of a removed group](sharding/bug-archive_doubts_the_last_writes_of_a_removed_group.md) | 2027-01-10 | fixed |
+| [Sharding a new collection went through every live session](sharding/bug-sharding_a_new_collection_lists_every_session.md) | 2027-01-10 | fixed |
 
 ## Storage
 

@@ -75,6 +75,8 @@ impl VersionGate {
     pub const STANDBYS: Self = Self(32);
     /// A sharded collection may have a coming shard key, and a layout the lengths of its earlier keys.
     pub const REFINED_KEYS: Self = Self(32);
+    /// A router tells a new collection's group that its name has no receipts yet.
+    pub const NEW_NAMES: Self = Self(32);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

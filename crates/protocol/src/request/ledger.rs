@@ -5,8 +5,8 @@ use waybill_document::Error;
 
 use super::pairs;
 use crate::{
-    ClaimRow, CollectionRef, Glimpse, LiveSession, NameHash, Reply, Request, SessionCursor, SessionId, SessionPage,
-    StatementResult, TransactionId,
+    ClaimRow, CollectionId, CollectionRef, Glimpse, LiveSession, NameHash, Reply, Request, SessionCursor, SessionId,
+    SessionPage, StatementResult, TransactionId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub enum LedgerRequest {
     BarExpired(BarExpired),
     NotePublished(NotePublished),
     CountKeyZones(CountKeyZones),
+    WatchName(WatchName),
 }
 
 pairs! {
@@ -41,6 +42,7 @@ pairs! {
     BarExpired -> () { Reply::Done => () }
     NotePublished -> () { Reply::Done => () }
     CountKeyZones -> () { Reply::Done => () }
+    WatchName -> () { Reply::Done => () }
 }
 
 /// What the group knows of an ID so far. Unlike a `Poll`, it changes nothing.
@@ -110,3 +112,11 @@ pub struct NotePublished(pub Vec<TransactionId>);
 /// receipts, so that nobody need ask the catalog about one that has been in none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountKeyZones(pub u32);
+
+/// This collection is about to be made here, under a name whose receipts no group has to pass on. So `ListSessions` may leave out the
+/// sessions that have not used the name since. It may be ignored or forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchName {
+    pub name: NameHash,
+    pub collection: CollectionId,
+}

@@ -1,11 +1,14 @@
 //! Creating and dropping collections, and finishing whatever change is found half done.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
+use waybill_protocol::request::WatchName;
+use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, NameHash, Probe, VersionGate};
 
 use super::describe::CollectionInfo;
 use super::global::Builder;
@@ -14,6 +17,8 @@ use super::{Ddl, DdlCommand, unfinished};
 use crate::error::{Cause, Result};
 use crate::operation::perform_noted;
 use crate::routing::check_not_view;
+
+const WATCH_PATIENCE: Duration = Duration::from_millis(100);
 
 impl DdlCommand<'_> {
     /// Whether it was created, rather than there already.
@@ -181,9 +186,21 @@ impl Ddl {
         if has_passed_on && !self.active_groups().await?.contains(&group) {
             return Ok(None);
         }
+        if holders == [GroupId::CATALOG] && entry.stage == Stage::Ready {
+            self.watch_name(&entry, group).await?;
+        }
         let entry = self.with_losses(entry);
         let _admitted = self.admit_growth(dropped, &entry).await?;
         Ok(self.store_entry(&entry).await?.then_some(entry))
+    }
+
+    /// For a name that has no receipts to pass on. If the group misses this, sharding the collection merely takes longer.
+    async fn watch_name(&self, entry: &CollectionEntry, group: GroupId) -> Result<(), Cause> {
+        if self.is_open(VersionGate::NEW_NAMES).await? {
+            let watch = WatchName { name: NameHash::of(&entry.namespace), collection: entry.id };
+            self.until(self.now().instant + WATCH_PATIENCE, pin!(self.call(group, watch, None))).await;
+        }
+        Ok(())
     }
 
     /// Groups take turns, by the id, but one that is electing is passed over.

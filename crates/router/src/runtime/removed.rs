@@ -75,7 +75,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Definition(DefinitionRequest::AwaitIndex(_))
         | Request::Ledger(LedgerRequest::AdoptSessions(_))
         | Request::Ledger(LedgerRequest::BarExpired(_))
-        | Request::Ledger(LedgerRequest::CountKeyZones(_))
+        | Request::Ledger(LedgerRequest::CountKeyZones(_) | LedgerRequest::WatchName(_))
         | Request::Ledger(LedgerRequest::NotePublished(_)) => Ok(Reply::Done),
         Request::Definition(DefinitionRequest::Install(install)) => {
             let collection = install.collection.clone();

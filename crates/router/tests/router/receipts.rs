@@ -7,8 +7,8 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error as Cause, UpdateContext, Variables};
 use waybill_protocol::{
-    Change, CollectionId, CommitRequest, GroupId, LedgerRequest, Request, Timestamp, TransactionId, Transfer, Write,
-    WriteScope, request,
+    Change, CollectionId, CommitRequest, GroupId, LedgerRequest, LiveSession, NameFilter, NameHash, Request, Timestamp,
+    TransactionId, Transfer, Write, WriteScope, request,
 };
 use waybill_router::*;
 
@@ -407,6 +407,75 @@ fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
     assert!(shard(&mut cluster, STOCK) >= 300);
     copies.iter().for_each(|sent| drop(sent.deliver_late(&mut cluster).unwrap()));
     assert!(cluster.counts().is_empty());
+}
+
+fn shard_by_hash(cluster: &mut Cluster, namespace: &'static str) {
+    let key = bytes(rawdoc! { "_id": "hashed" });
+    cluster.run(0, async move |it| it.begin().await?.ddl().shard_collection(namespace, key, false).await).unwrap();
+}
+
+#[test]
+fn sharding_a_new_collection_does_not_go_through_the_other_sessions() {
+    let mut cluster = Cluster::new(3);
+    let idle = |session: u32| LiveSession {
+        id: id(session).session,
+        highest: 1,
+        used_at: cluster.worker(0).cluster_time(),
+        names: NameFilter::of(id(session).session, NameHash::of(STOCK)),
+        receipts: Vec::new(),
+        is_spent: true,
+        is_transaction: true,
+        has_expired: false,
+        refused: Vec::new(),
+    };
+    let adoption = request::AdoptSessions((1..=5000).map(idle).collect());
+    for group in [G0, G1, G2] {
+        cluster.deliver_again(group, Request::Ledger(LedgerRequest::AdoptSessions(adoption.clone())));
+    }
+    cluster.pass(20);
+    let mut pages = |namespace: &'static str, between: fn(&mut Cluster)| {
+        cluster.run(0, async move |it| it.begin().await?.ddl().create_collection(namespace).await).unwrap();
+        between(&mut cluster);
+        cluster.requests.clear();
+        shard_by_hash(&mut cluster, namespace);
+        cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Ledger(LedgerRequest::ListSessions(_)))).count()
+    };
+    assert_eq!(pages("freight.new", |_| {}), 1);
+    // A successor knows nothing of the name, which shows that there were sessions to go through.
+    assert!(pages("freight.newer", |it| [G0, G1, G2].into_iter().for_each(|group| it.elect(group))) > 2);
+}
+
+#[test]
+fn writes_to_a_new_collection_do_not_apply_again_once_it_has_been_emptied_and_sharded() {
+    let mishaps: [fn(&mut Cluster, GroupId, Request); 3] = [
+        |_, _, _| {},
+        |cluster, group, watch| {
+            cluster.elect(group);
+            cluster.deliver_again(group, watch);
+        },
+        // Another router lost the race to make the collection, and its request comes late.
+        |cluster, group, _| {
+            cluster.elect(group);
+            let rival = request::WatchName { name: NameHash::of(STOCK), collection: CollectionId(9999) };
+            cluster.deliver_again(group, Request::Ledger(LedgerRequest::WatchName(rival)));
+        },
+    ];
+    for mishap in mishaps {
+        let mut cluster = Cluster::new(3);
+        cluster.run(0, async |it| it.begin().await?.ddl().create_collection(STOCK).await).unwrap();
+        let is_watch = |(_, it): &&(_, Request)| matches!(it, Request::Ledger(LedgerRequest::WatchName(_)));
+        let (group, watch) = cluster.requests.iter().find(is_watch).cloned().unwrap();
+        let copies = Vec::from_iter((1..=250).map(|it| Sent::new(&cluster, id(it), stock_site(it as i32))));
+        let answers = Vec::from_iter(copies.iter().map(|sent| sent.deliver(&mut cluster).unwrap()));
+        let everything = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+        cluster.run(0, async |client| client.write(everything).await).unwrap();
+        mishap(&mut cluster, group, watch);
+        cluster.requests.clear();
+        shard_by_hash(&mut cluster, STOCK);
+        assert!(cluster.requests.iter().all(|(_, it)| !matches!(it, Request::Transfer(_))), "it was sharded in place");
+        assert_eq!(Vec::from_iter(copies.iter().map(|sent| sent.deliver_late(&mut cluster).unwrap())), answers);
+        assert!(cluster.counts().is_empty());
+    }
 }
 
 fn drop_stock(cluster: &mut Cluster) {

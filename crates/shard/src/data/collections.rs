@@ -306,6 +306,10 @@ impl Collections {
         self.dropped.contains(id) || self.known(id).is_some_and(|state| state.definition.dropped)
     }
 
+    pub(crate) fn was_ever_held(&self, id: CollectionId) -> bool {
+        self.known(id).is_some() || self.dropped.contains(id)
+    }
+
     /// Of all that are held or were dropped.
     pub(crate) fn last_id(&self) -> CollectionId {
         self.by_id.keys().last().copied().unwrap_or_default().max(self.dropped.last_id())

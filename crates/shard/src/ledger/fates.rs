@@ -31,6 +31,7 @@ impl Ledger {
 
     /// For one that may have changed, in the entry that has the change.
     pub(crate) fn put_back_changed(&mut self, log: &mut Log, mut session: Box<Session>) {
+        self.new_names.note(session.id, std::mem::take(&mut session.names_given));
         if std::mem::take(&mut session.is_changed) {
             self.passed_on.note_change(log, session.id);
             self.common_changes += u64::from(session.id == session.id.anyones());
@@ -40,6 +41,7 @@ impl Ledger {
 
     pub(crate) fn put_back(&mut self, mut session: Box<Session>) {
         assert!(!session.is_changed, "no move would send this change to a session: use put_back_changed");
+        assert!(session.names_given == NameFilter::default(), "no watch would hear of this session's names");
         self.uncounted_rows += session.earlier_receipts.release();
         let is_large = session.receipt_bytes(session.head.highest).total() > LARGE_SESSION_BYTES;
         let (id, bytes) = (session.id, session.memory_bytes());

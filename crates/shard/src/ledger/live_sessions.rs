@@ -8,11 +8,11 @@
 //! refused wherever the write could ever run. A router *publishes* it to every group, and until then its session is
 //! listed too, after the live ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use waybill_protocol::{
-    GroupId, Instant, LiveSession, NameFilter, NameHash, Reply, SessionCursor, SessionId, SessionPage, Timestamp,
-    TransactionId, encoded_size,
+    CollectionId, GroupId, Instant, LiveSession, NameFilter, NameHash, Reply, SessionCursor, SessionId, SessionPage,
+    Timestamp, TransactionId, encoded_size,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -53,13 +53,13 @@ impl Ledger {
         store: &dyn Store,
         from: SessionCursor,
     ) -> Result<SessionPage, StoreError> {
-        let mut page = self.session_page(env, log, store, from, None)?;
+        let mut page = self.session_page(env, log, store, from, None, |_| false)?;
         while let Some(from) = page.next
             && page.sessions.len() < env.config().rows_per_turn as usize
             && encoded_size(&page.sessions) < PAGE_BYTES / 4
             && !env.break_is_overdue()
         {
-            let more = self.session_page(env, log, store, from, None)?;
+            let more = self.session_page(env, log, store, from, None, |_| false)?;
             page.sessions.extend(more.sessions);
             page.next = more.next;
         }
@@ -73,12 +73,17 @@ impl Ledger {
         store: &dyn Store,
         from: SessionCursor,
         name: Option<NameHash>,
+        was_made: impl Fn(CollectionId) -> bool,
     ) -> Result<SessionPage, StoreError> {
-        let wanted = |session, usage: Usage| is_for(name, session, usage.names);
-        let (mut places, mut next) = sessions_from(env, log, store, from, wanted)?;
+        let users = name.and_then(|name| self.new_names.users_of(name, was_made));
+        let mut slice_from = |from| match users {
+            Some(users) => sessions_among(env, log, store, from, users),
+            None => sessions_from(env, log, store, from, |session, usage| is_for(name, session, usage.names)),
+        };
+        let (mut places, mut next) = slice_from(from)?;
         if next.is_none() && !from.is_idle {
             let idle;
-            (idle, next) = sessions_from(env, log, store, SessionCursor::FIRST_IDLE, wanted)?;
+            (idle, next) = slice_from(SessionCursor::FIRST_IDLE)?;
             places.extend(idle);
         }
         let (mut sessions, mut room) = (Vec::new(), PAGE_BYTES);
@@ -163,6 +168,7 @@ impl Ledger {
         log: &mut Log,
         store: &dyn Store,
     ) -> Result<bool, StoreError> {
+        self.new_names.end_old(env.now().instant);
         if env.now().instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
             self.retirement.mark_due = env.now().instant + env.config().session_timeout;
             if !self.retirement.marks.is_empty() {
@@ -214,11 +220,12 @@ impl Ledger {
         store: &dyn Store,
         from: SessionCursor,
         name: Option<NameHash>,
+        was_made: impl Fn(CollectionId) -> bool,
     ) -> Result<SessionPage, StoreError> {
         if name.is_none() {
             self.long_session_page(env, log, store, from)
         } else {
-            self.session_page(env, log, store, from, name)
+            self.session_page(env, log, store, from, name, was_made)
         }
     }
 }
@@ -279,6 +286,25 @@ fn sessions_from(
         places.extend(wanted(id, usage(rows.value())?).then_some(place));
     }
     Ok((places, None))
+}
+
+/// As `sessions_from`, when only these are wanted.
+fn sessions_among(
+    env: &mut Env,
+    log: &Log,
+    store: &dyn Store,
+    from: SessionCursor,
+    wanted: &BTreeSet<SessionId>,
+) -> Result<(Vec<SessionCursor>, Option<SessionCursor>), StoreError> {
+    let mut candidates =
+        wanted.range(from.session..).map(|&id| SessionCursor { is_idle: from.is_idle, ..SessionCursor::start_of(id) });
+    let mut places = Vec::new();
+    for place in candidates.by_ref().take(SESSIONS_PER_SLICE) {
+        let key = if place.is_idle { keys::unpublished(place.session) } else { keys::session(place.session) };
+        env.charge(1);
+        places.extend(stored_usage(log.view(store), &key)?.map(|_| place));
+    }
+    Ok((places, candidates.next()))
 }
 
 pub(crate) fn is_for(name: Option<NameHash>, session: SessionId, names: NameFilter) -> bool {

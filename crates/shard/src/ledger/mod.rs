@@ -13,6 +13,7 @@ mod fates;
 mod kept;
 pub(crate) mod live_sessions;
 pub(crate) mod namesakes;
+mod new_names;
 pub(crate) mod outcomes;
 pub(crate) mod packing;
 pub(crate) mod passed_on;
@@ -21,6 +22,7 @@ pub(crate) mod receipts;
 pub(crate) mod sessions;
 
 use bytes::Bytes;
+use waybill_protocol::request::WatchName;
 use waybill_protocol::{
     CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRows, Recipient, SessionId, Timestamp,
 };
@@ -34,6 +36,7 @@ use crate::ledger::claim_replicas::ClaimReplicas;
 use crate::ledger::epoch::Epoch;
 use crate::ledger::fates::LARGE_SESSIONS_BYTES_MAX;
 use crate::ledger::live_sessions::Retirement;
+use crate::ledger::new_names::NewNames;
 use crate::ledger::passed_on::{FeedPlace, PassedOn};
 use crate::ledger::sessions::Session;
 use crate::log::Log;
@@ -52,6 +55,7 @@ pub(crate) struct Ledger {
     loose_from: Bytes,
     passed_on: PassedOn,
     retirement: Retirement,
+    new_names: NewNames,
     claim_replicas: ClaimReplicas,
     epoch: Epoch,
     /// See `CountKeyZones`.
@@ -70,6 +74,7 @@ impl Ledger {
                 .map_or(Ok(Bytes::from_static(keys::LOOSE_BLOCKS[0])), |row| decode_row(&row))?,
             passed_on: PassedOn::load(store)?,
             retirement: Retirement::default(),
+            new_names: NewNames::default(),
             claim_replicas: ClaimReplicas::load(env, store)?,
             epoch: Epoch::load(store)?,
             key_zones: store.get(Table::Records, keys::KEY_ZONES)?.map_or(Ok(0), |row| decode_row(&row))?,
@@ -83,6 +88,11 @@ impl Ledger {
     pub(crate) fn count_key_zones(&mut self, log: &mut Log, count: u32) {
         self.key_zones = self.key_zones.max(count);
         log.append_record(keys::KEY_ZONES, &self.key_zones);
+    }
+
+    /// Only for a collection that this group has never held.
+    pub(crate) fn watch_name(&mut self, env: &Env, request: &WatchName) {
+        self.new_names.watch(request.name, request.collection, env.now().instant);
     }
 
     pub(crate) fn passed_on(&self) -> &PassedOn {

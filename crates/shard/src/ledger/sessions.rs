@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub(super) closed_blocks: ClosedBlocks,
     /// Its number or its receipts have changed since it was taken out.
     pub(super) is_changed: bool,
+    /// Those that it has been given since it was taken out, even if it had them.
+    pub(super) names_given: NameFilter,
     /// Whether its `anyones` has a row, and the count of `Ledger::common_changes` at which that was so.
     pub(super) has_common_row: Option<(bool, u64)>,
 }
@@ -77,7 +79,15 @@ impl Session {
         *cost += ReceiptBytes::cost_of_reading(&head.receipts);
         let earlier_receipts = ReceiptRows::load(view, id, head.earlier_receipt_rows, cost)?;
         let closed_blocks = ClosedBlocks::default();
-        Ok(Self { id, head, earlier_receipts, closed_blocks, is_changed: false, has_common_row: None })
+        Ok(Self {
+            id,
+            head,
+            earlier_receipts,
+            closed_blocks,
+            is_changed: false,
+            names_given: NameFilter::default(),
+            has_common_row: None,
+        })
     }
 
     pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
@@ -374,6 +384,7 @@ impl Session {
 
     /// Whether any is new.
     pub(super) fn add_names(&mut self, log: &mut Log, names: NameFilter, time: Timestamp) -> bool {
+        self.names_given = self.names_given.and(names);
         let is_new = !self.head.names.includes(names);
         if is_new {
             (self.head.names, self.head.used_at) = (self.head.names.and(names), self.head.used_at.max(time));

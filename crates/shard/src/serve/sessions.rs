@@ -71,6 +71,13 @@ pub(super) fn serve_ledger(
             ledger.count_key_zones(log, *count);
             (Reply::Done, Safety::Logged)
         }
+        LedgerRequest::WatchName(request) => {
+            // A late copy must not begin a watch after the collection's first writes.
+            if !data.collections().was_ever_held(request.collection) {
+                ledger.watch_name(env, request);
+            }
+            (Reply::Done, Safety::Now)
+        }
         LedgerRequest::NotePublished(request::NotePublished(ids)) => {
             live_sessions::note_published(log, store, ids)?;
             (Reply::Done, Safety::Logged)
@@ -96,7 +103,7 @@ fn list_sessions(
     if let Some(lock) = txns.prepared().receipt_prepared_by(arrived, matters) {
         return Err(Wait::ToRead(lock).into());
     }
-    Ok(ledger.page_of_sessions(env, log, store, from, name)?)
+    Ok(ledger.page_of_sessions(env, log, store, from, name, |id| data.collections().live(id).is_some())?)
 }
 
 fn glimpse(
