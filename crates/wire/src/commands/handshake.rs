@@ -118,7 +118,27 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
         }
         _ => return Err(Error::new(Code(31368), "topologyVersion and maxAwaitTimeMS must be given together").into()),
     }
+    if call.streams && call.may_stream && call.connection.driver.get() == Driver::Node {
+        divert(call, wait).await;
+        return Ok(());
+    }
     call.worker().stay_in_touch(wait).await
+}
+
+/// Waits as `await_change` does, but marks a cut in a reply that does not fail. After a failed `hello`, Node's driver fails all that is
+/// waiting for a connection, with no label that would have it run again. A reply whose `ok` is not 1 makes the router as unknown to it
+/// as a failure does, and it takes only 0 for a failure. So that `ok` is NaN, and the stream goes on until the nodes are back.
+async fn divert(call: &Call<'_>, wait: Duration) {
+    let (worker, is_diverted) = (call.worker(), &call.connection.is_diverted);
+    if is_diverted.get() {
+        let due = worker.now().instant + wait;
+        while worker.is_cut_off() && worker.now().instant < due {
+            worker.sleep(CUT_OFF_PAUSE).await;
+        }
+        is_diverted.set(worker.is_cut_off());
+    } else {
+        is_diverted.set(worker.stay_in_touch(wait).await.is_err());
+    }
 }
 
 /// From a handshake's `client` field.
