@@ -966,6 +966,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Node's recipe for an ID names a later transaction](transactions/bug-node_recipe_names_a_later_transaction.md) | 2027-01-09 | fixed |
 | [Transactions in doubt raised no alert while no router was running](transactions/bug-transactions_in_doubt_without_a_router_raise_no_alert.md) | 2027-01-09 | fixed |
 | [A batch was sent back by each of its groups](transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | 2027-01-10 | fixed |
+| [A cut failed Node's transactions that waited for a connection](transactions/bug-cut_off_router_fails_nodes_transactions_that_wait_for_a_connection.md) | 2027-01-10 | fixed |
 | [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
 | [A slow holder is aborted though its driver's pool has room](transactions/bug-slow_holder_is_aborted_though_its_pool_has_room.md) | 2027-01-10 | fixed |
 | [A write in a full pool can use up its driver's retries](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | fixed |

@@ -12,7 +12,7 @@ An independent check read the changes to drivers' handling, logins, replays, the
 | [A batch was sent back by each of its groups](../bugs/transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | Fixed |
 | [With `maxAdaptiveRetries=0`, waiting writes fail](../../tests/bugs/transactions/waiting_write_fails_without_adaptive_retries.py): 2,665 of 5,348, against none in 0.4.0 | Open |
 | [A router without `auth` describes itself while the catalog is down](../../tests/bugs/security/router_without_auth_describes_itself_while_the_catalog_is_down.py) | Open |
-| [A cut fails Node's transactions that wait for a connection](../../tests/bugs/transactions/cut_off_router_fails_nodes_transactions_that_wait_for_a_connection.py), as in 0.4.0 | Open |
+| [A cut fails Node's transactions that wait for a connection](../../tests/bugs/transactions/cut_off_router_fails_nodes_transactions_that_wait_for_a_connection.py), as in 0.4.0 | Fixed after this check |
 
 ## Run
 

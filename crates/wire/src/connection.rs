@@ -62,8 +62,6 @@ pub(crate) struct Connection {
     pub(crate) pinned: RefCell<Option<Pinned>>,
     pub(crate) monitor: Cell<Option<Monitor>>,
     pub(crate) driver: Cell<Driver>,
-    /// It is a monitor's stream, whose latest reply says that the router is not to be chosen. Such a connection is never detached.
-    pub(crate) is_diverted: Cell<bool>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
     /// Its command is a change stream's `getMore`, which is meant to wait, and can be resumed on any router.
@@ -120,7 +118,6 @@ impl Connection {
             monitor: Cell::default(),
             driver: Cell::default(),
             is_working,
-            is_diverted: Cell::default(),
             is_watching: Cell::default(),
             inbox,
             owes_reply,
@@ -143,7 +140,6 @@ impl Connection {
             driver,
             last_reply_id,
             host: _,
-            is_diverted: _,
             id: _,
             reply_memory: _,
             backoff: _,

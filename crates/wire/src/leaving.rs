@@ -7,7 +7,7 @@
 //! A driver that knows one address cannot be steered, and is sent away with `ShutdownInProgress`. Closing its
 //! connections would not do: Node's repeats only the first of the writes that lose theirs together.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bson::RawDocument;
@@ -31,6 +31,10 @@ const REMINDER_DIVISOR: u32 = 5;
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
 /// Node's driver repeats its latest timing until that counts in full, so its pool's requests need not wait as long.
 const SLOW_FIRST_HELLO_OF_NODE: Duration = Duration::from_millis(50);
+/// A router that is cut off takes up to half of this to refuse a statement.
+const DIVERSION_ROUND: Duration = Duration::from_secs(1);
+/// Node's driver gives a `hello` thirty seconds.
+const DIVERSION_ROUNDS_MAX: u32 = 15;
 const CHECK_HELD_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +54,8 @@ pub(crate) struct LeavingFlag {
     earlier_drains: AtomicU8,
     /// A command has been held, so some client knows no other router.
     has_held: AtomicBool,
+    /// Counts the errors of `divert_if_node`.
+    diversions: AtomicU64,
 }
 
 impl Service {
@@ -191,6 +197,41 @@ pub(crate) fn evict_if_balanced(command: &Command, call: &Call<'_>, error: &mut 
     let is_read = error.advice == Advice::None && command.kind != Kind::Write && !call.options.in_transaction;
     if error.cause.code == Code::ShutdownInProgress && is_read && call.connection.is_load_balanced() {
         error.advice = Advice::HangUp;
+    }
+}
+
+/// A failed `hello` makes Node's driver clear its pool, and fail every statement that is waiting for a connection, with no label that
+/// would have it run again. This code makes it leave the router, and keep the pool. So those statements come here, and are given their
+/// labels, while `hello` is held back.
+pub(crate) fn divert_if_node(call: &Call<'_>, error: &mut waybill_router::Error) {
+    if error.cause.code == Code::HostUnreachable
+        && matches!(error.advice, Advice::RerunTransaction | Advice::RepeatCommit)
+        && call.connection.driver.get() == Driver::Node
+        && call.worker().is_cut_off()
+    {
+        error.cause.code = Code::InterruptedDueToReplStateChange;
+        call.connection.host.shared.leaving.diversions.fetch_add(1, Relaxed);
+    }
+}
+
+/// Comes before a `hello` of Node's fails. It waits for as long as `divert_if_node` is still refusing statements, unless the nodes return.
+pub(crate) async fn await_diversions(call: &Call<'_>) {
+    let diversions = || call.connection.host.shared.leaving.diversions.load(Relaxed);
+    for _ in 0..DIVERSION_ROUNDS_MAX {
+        let before = diversions();
+        await_nodes(call, DIVERSION_ROUND).await;
+        if diversions() == before {
+            return;
+        }
+    }
+}
+
+/// Returns once the router is no longer cut off, or after `patience`.
+pub(crate) async fn await_nodes(call: &Call<'_>, patience: Duration) {
+    let worker = call.worker();
+    let give_up_at = worker.now().instant + patience;
+    while worker.is_cut_off() && worker.now().instant < give_up_at {
+        worker.sleep(CHECK_HELD_EVERY).await;
     }
 }
 

@@ -22,7 +22,6 @@ const STREAM_PAUSE_MIN: Duration = Duration::from_millis(50);
 const LEAVING_PAUSE_MS: u64 = 200;
 /// Half of the shortest time that a stock driver gives a handshake.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(5);
-const CUT_OFF_PAUSE: Duration = Duration::from_millis(20);
 
 /// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
@@ -41,7 +40,7 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
         call.connection.driver.set(Driver::of(client));
         outwait_cut(call, client).await?;
     }
-    await_change(call, process_id).await?;
+    await_change(call, process_id, client.is_some()).await?;
     leaving::steer(call, client).await;
 
     let session_minutes = call.worker().router().config().session_idle_limit.as_secs() / 60;
@@ -89,10 +88,7 @@ async fn outwait_cut(call: &Call<'_>, client: &RawDocument) -> Result<()> {
     if driver == Driver::Own || Role::of(call, client) == Role::Monitor {
         return Ok(());
     }
-    let give_up_at = worker.now().instant + CUT_OFF_PATIENCE;
-    while worker.is_cut_off() && worker.now().instant < give_up_at {
-        worker.sleep(CUT_OFF_PAUSE).await;
-    }
+    leaving::await_nodes(call, CUT_OFF_PATIENCE).await;
     // Java's runs a transaction again after a closed connection, and not after an error. No label would be true of every command.
     let advice = if driver == Driver::Java { Advice::HangUp } else { Advice::None };
     worker.stay_in_touch(Duration::ZERO).await.map_err(|error| waybill_router::Error { advice, ..error })
@@ -101,8 +97,8 @@ async fn outwait_cut(call: &Call<'_>, client: &RawDocument) -> Result<()> {
 /// Holds a monitor's request for as long as it allows. A router's description never changes while it runs, so only a
 /// client that last heard from another process is answered at once.
 ///
-/// A router that is cut off from the nodes fails it, at once, and drivers then choose another.
-async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
+/// A router that is cut off from the nodes fails it, and drivers then choose another.
+async fn await_change(call: &mut Call<'_>, process_id: ObjectId, is_first: bool) -> Result<()> {
     let version: Option<&RawDocument> = call.arguments.optional("topologyVersion")?;
     let mut wait = Duration::ZERO;
     match (version, call.arguments.optional("maxAwaitTimeMS")?) {
@@ -118,27 +114,13 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
         }
         _ => return Err(Error::new(Code(31368), "topologyVersion and maxAwaitTimeMS must be given together").into()),
     }
-    if call.streams && call.may_stream && call.connection.driver.get() == Driver::Node {
-        divert(call, wait).await;
-        return Ok(());
+    let outcome = call.worker().stay_in_touch(wait).await;
+    // A connection's first has waited already.
+    if outcome.is_err() && call.connection.driver.get() == Driver::Node && !is_first {
+        leaving::await_diversions(call).await;
+        return call.worker().stay_in_touch(Duration::ZERO).await;
     }
-    call.worker().stay_in_touch(wait).await
-}
-
-/// Waits as `await_change` does, but marks a cut in a reply that does not fail. After a failed `hello`, Node's driver fails all that is
-/// waiting for a connection, with no label that would have it run again. A reply whose `ok` is not 1 makes the router as unknown to it
-/// as a failure does, and it takes only 0 for a failure. So that `ok` is NaN, and the stream goes on until the nodes are back.
-async fn divert(call: &Call<'_>, wait: Duration) {
-    let (worker, is_diverted) = (call.worker(), &call.connection.is_diverted);
-    if is_diverted.get() {
-        let due = worker.now().instant + wait;
-        while worker.is_cut_off() && worker.now().instant < due {
-            worker.sleep(CUT_OFF_PAUSE).await;
-        }
-        is_diverted.set(worker.is_cut_off());
-    } else {
-        is_diverted.set(worker.stay_in_touch(wait).await.is_err());
-    }
+    outcome
 }
 
 /// From a handshake's `client` field.
