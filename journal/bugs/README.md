@@ -438,7 +438,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A whole restore left its own commits unknown](lost-groups/bug-whole_restore_after_a_lost_groups_leaves_its_commits_unknown.md) | 2027-01-09 | fixed |
 | [A write after a vouching went into a dropped collection](lost-groups/bug-write_after_vouching_goes_into_a_dropped_collection.md) | 2027-01-09 | fixed |
 | [A write at a snapshot from before a loss sees half of a transaction](lost-groups/bug-write_at_a_snapshot_from_before_a_loss_sees_half.md) | 2027-01-09 | fixed |
-| [After a vouched catalog, a vouched group waits for every other (open: no fix is safe)](lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) | 2027-01-09 | fixed |
+| [After a vouched catalog, a vouched group waits for every other (a limit: no fix is safe)](lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) | 2027-01-09 | fixed |
 | [An `$out` across a loss replaced its target with a part](lost-groups/bug-out_across_a_loss_replaces_its_target_with_a_part.md) | 2027-01-09 | fixed |
 | [An adopted global index lacked a vouched group's entries](lost-groups/bug-adopted_global_index_lacks_a_vouched_groups_entries.md) | 2027-01-09 | fixed |
 | [An archive went on with no gap after a vouching, and could not be restored](lost-groups/bug-archive_cannot_be_restored_after_vouching_with_no_gap.md) | 2027-01-09 | fixed |

@@ -62,6 +62,14 @@ G sees the same in both. To show the old document breaks promise 3 in the first 
 reply would only move the wait to that place's election. Spreading it over a quorum of groups, as [the seats](one-fate.md) do for an ID, would end the wait, but only for groups that elect one at a time, and
 at the price of one more durable round in every commit across groups. The brief asks for two-phase commit, and lets such documents be blocked for seconds; that was not built.
 
+## A vouched group waits for every other after a vouched catalog
+
+The catalog and g0 are vouched for while g1 is away. In one story both disks are current. In another they stopped at the same byte, and the other members then moved a collection to g1, which took acknowledged writes on disks that are all sound.
+Both disks, and a router that has restarted, hold the same bytes in the two stories. If g0 serves, then in the second its reads miss writes that nobody gave up, and its own new writes are swept when g1 returns. Both are worse than the wait.
+
+Only a third party that hears of each move before it ends could tell them apart. With two groups there is none. With more, the witness may be the group that is away, so either this wait returns, or every move must wait for every group, which moves the
+broken promise from a double disaster to each election. [Its page](../bugs/lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) has the narrower options. The independent check below came before this section.
+
 ## Three keepers of a global index are down
 
 [Some case must remain](lost-keepers.md#why-some-case-must-remain). A collection with no global index has no such wait.

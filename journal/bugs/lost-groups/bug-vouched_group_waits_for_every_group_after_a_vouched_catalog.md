@@ -1,4 +1,4 @@
-# After a vouched catalog, a vouched group waits for every other (open: no fix is safe)
+# After a vouched catalog, a vouched group waits for every other (a limit: no fix is safe)
 
 *2027-01-09 · lost-groups · fixed*
 
@@ -16,6 +16,8 @@ The two vouched disks are the same in both. So is a router that has restarted, o
 | Serve at once, as 0.3.0 did | Writes go to g0, and are swept when g1 returns: `late_adoption_of_a_move_deletes_writes_made_after_vouching`. |
 | Serve only reads, which would pass the script | They miss acknowledged writes that are on sound disks, and which no operator gave up. |
 | Serve what has no move on record | The whole move, from its record on, is later than both disks. |
+
+It is therefore [a limit](../../decisions/unavoidable.md#a-vouched-group-waits-for-every-other-after-a-vouched-catalog), and the guarantees state it.
 
 **The ways out.** Bring g1 back, vouch for it, or accept its loss.
 
