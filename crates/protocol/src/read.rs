@@ -94,6 +94,26 @@ pub struct Read {
     pub resume: Option<Bytes>,
 }
 
+impl Read {
+    /// Asks a primary for the first page of all the documents that match, outside any transaction.
+    pub fn new(collection: CollectionRef, query: Query, time: ReadTime) -> Self {
+        Self {
+            collection,
+            query,
+            time,
+            transaction: None,
+            yields: Yield::Documents,
+            limit: None,
+            trimmed_limit: None,
+            page_documents_max: u32::MAX,
+            may_split: false,
+            may_use_backups: false,
+            reader_confirms: false,
+            resume: None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTime {
     At(Timestamp),
@@ -230,6 +250,28 @@ pub struct Page {
     pub index: Option<crate::IndexId>,
     /// For `explain`.
     pub examined: u32,
+}
+
+impl Page {
+    /// The only page of a read at `time` that has found nothing, and speaks for no earlier time.
+    pub fn empty(time: Timestamp) -> Self {
+        Self {
+            documents: Vec::new(),
+            matched: 0,
+            time,
+            unchanged_since: time,
+            ordered: true,
+            resume: None,
+            later_parts: Vec::new(),
+            read_index: None,
+            configuration: None,
+            pin: None,
+            contended: false,
+            may_have_twins: false,
+            index: None,
+            examined: 0,
+        }
+    }
 }
 
 /// A primary's word that all which a query can find at `time` is in the log by one majority-committed entry. Any member

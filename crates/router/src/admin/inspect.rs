@@ -194,18 +194,10 @@ impl AdminCommand<'_> {
         to_the_end: bool,
     ) -> Result<GroupPlan, Fault> {
         let mut read = Read {
-            collection: route.reference(group),
-            query: query.clone(),
-            time: ReadTime::Fresh { floor: self.operation.worker.floor() },
-            transaction: None,
             yields: Yield::Plan(needs.clone().into()),
             limit,
-            may_split: false,
-            may_use_backups: false,
-            reader_confirms: false,
-            trimmed_limit: None,
             page_documents_max: if to_the_end { u32::MAX } else { 1 },
-            resume: None,
+            ..Read::new(route.reference(group), query.clone(), ReadTime::Fresh { floor: self.operation.worker.floor() })
         };
         let (mut plan, mut pin) = (GroupPlan { group: GroupEntry::name_of(group), ..GroupPlan::default() }, None);
         loop {

@@ -80,19 +80,12 @@ impl Operation {
         let (mut limit, mut resume) = (first_limit.map(|limit| limit.documents), None);
         for _ in 0..PAGES_MAX {
             let read = Read {
-                collection: route.reference(group),
-                query: query.clone(),
-                time: ReadTime::At(to),
                 // Its own writes would hide the very change that made it advance.
                 transaction: None,
                 yields: Yield::Count,
                 limit,
-                may_split: false,
-                may_use_backups: false,
-                reader_confirms: false,
-                trimmed_limit: None,
-                page_documents_max: u32::MAX,
                 resume,
+                ..Read::new(route.reference(group), query.clone(), ReadTime::At(to))
             };
             let page = self.ask_read(route, group, read).await?;
             if page.unchanged_since > since || first_limit.is_some_and(|limit| limit.index != page.index) {

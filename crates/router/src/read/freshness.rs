@@ -183,19 +183,12 @@ impl Operation {
 
     /// It names the collection, so that the group checks the route.
     async fn ask_probe(&self, floor: Timestamp, Probe { route, group, .. }: &Probe) -> Result<Timestamp, Fault> {
+        let nothing = Query { filter: shared(rawdoc! { "_id": { "$in": [] } }), sort: None, hint: None };
         let read = Read {
-            collection: route.reference(*group),
-            query: Query { filter: shared(rawdoc! { "_id": { "$in": [] } }), sort: None, hint: None },
-            time: ReadTime::Fresh { floor },
-            transaction: None,
             yields: Yield::Count,
             limit: Some(1),
-            may_split: false,
-            may_use_backups: false,
-            reader_confirms: false,
-            trimmed_limit: None,
             page_documents_max: 1,
-            resume: None,
+            ..Read::new(route.reference(*group), nothing, ReadTime::Fresh { floor })
         };
         Ok(self.ask_read(route, *group, read).await?.time)
     }

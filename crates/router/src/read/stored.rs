@@ -57,20 +57,7 @@ impl Reads {
 }
 
 pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
-    Read {
-        collection,
-        query: everything(),
-        time,
-        transaction: None,
-        yields: Yield::Documents,
-        limit: None,
-        may_split: false,
-        may_use_backups: false,
-        reader_confirms: false,
-        trimmed_limit: None,
-        page_documents_max: u32::MAX,
-        resume: None,
-    }
+    Read::new(collection, everything(), time)
 }
 
 fn everything() -> Query {

@@ -78,11 +78,11 @@ pub(super) fn read(
         SliceTask::Cut { bytes_min }
             if data.collections().live(id).is_some() && data.sizes().of(id).bytes / 2 < *bytes_min =>
         {
-            Ok(blank_page(time))
+            Ok(Page::empty(time))
         }
         _ if read.may_use_backups => {
             let read_index = ReadIndex { time, name: search.collection.name, entry: None };
-            Ok(Page { read_index: Some(read_index.into()), ..blank_page(time) })
+            Ok(Page { read_index: Some(read_index.into()), ..Page::empty(time) })
         }
         SliceTask::Cut { bytes_min } => Ok(rows.cut(*bytes_min, PRIMARY_SLICES_MAX)?),
         SliceTask::Copy { .. } | SliceTask::Digest(_) => {
@@ -126,7 +126,7 @@ impl<'a> Rows<'a> {
         let slices = self.view.estimate_bytes(self.scan())? / bytes_min.max(1);
         let cuts = cut_documents(self.view, &self.start, &self.end, slices.min(slices_max) as u32)?;
         let later_parts = cuts.iter().map(|key| Bytes::copy_from_slice(within_collection(key))).collect();
-        Ok(Page { later_parts, ..blank_page(self.time) })
+        Ok(Page { later_parts, ..Page::empty(self.time) })
     }
 
     fn scan(&self) -> Scan<'_> {
@@ -211,29 +211,10 @@ impl Copied {
             (rawdoc! { "stamps": stamps }, self.bodies.len() as u64, self.bodies)
         };
         let documents = std::iter::once(first.into_bytes().into()).chain(bodies).collect();
-        Ok(Page { documents, matched, resume: self.resume, ..blank_page(time) })
+        Ok(Page { documents, matched, resume: self.resume, ..Page::empty(time) })
     }
 }
 
 fn within_collection(key: &DocumentKey) -> &[u8] {
     &key.bytes()[collection_prefix(key.collection()).len()..]
-}
-
-fn blank_page(time: Timestamp) -> Page {
-    Page {
-        documents: Vec::new(),
-        matched: 0,
-        time,
-        unchanged_since: time,
-        ordered: true,
-        resume: None,
-        later_parts: Vec::new(),
-        read_index: None,
-        configuration: None,
-        pin: None,
-        contended: false,
-        may_have_twins: false,
-        index: None,
-        examined: 0,
-    }
 }

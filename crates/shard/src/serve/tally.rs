@@ -48,17 +48,8 @@ pub(super) fn page(
     Ok(Some(Page {
         documents: documents.into_iter().map(Into::into).collect(),
         matched: count.min(read.limit.unwrap_or(u64::MAX)),
-        time,
         unchanged_since: since.max(placed_at).max(log.horizon()),
-        ordered: true,
-        resume: None,
-        later_parts: Vec::new(),
-        read_index: None,
-        configuration: None,
-        pin: None,
-        contended: false,
-        may_have_twins: false,
         index: search.index(),
-        examined: 0,
+        ..Page::empty(time)
     }))
 }

@@ -300,18 +300,9 @@ impl Primary {
 
     pub(crate) fn read_request(&self, query: Query, time: ReadTime, transaction: Option<&Transaction>) -> Read {
         Read {
-            collection: self.collection.reference(),
-            query,
-            time,
             transaction: transaction.map(|transaction| transaction.participation),
-            yields: Yield::Documents,
-            limit: None,
-            may_split: false,
-            may_use_backups: false,
-            reader_confirms: false,
-            trimmed_limit: None,
             page_documents_max: 3,
-            resume: None,
+            ..Read::new(self.collection.reference(), query, time)
         }
     }
 

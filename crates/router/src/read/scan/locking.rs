@@ -190,17 +190,9 @@ impl Scan {
             matched: documents.len() as u64,
             examined: documents.len() as u32,
             documents,
-            time,
-            unchanged_since: time,
-            ordered: true,
-            resume: None,
-            later_parts: Vec::new(),
-            read_index: None,
-            configuration: None,
             pin: locked.pin.clone(),
             contended: locked.contended,
-            may_have_twins: false,
-            index: None,
+            ..Page::empty(time)
         };
         Ok((bytes <= Locked::BYTES_MAX).then(|| Fetched {
             page,
