@@ -1,7 +1,7 @@
 //! Entries for a catalog that was vouched for on an old disk, and has found groups ahead of it.
 
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::{Collection, Timestamp};
+use waybill_protocol::Collection;
 
 use crate::{CollectionEntry, Moves, Stage};
 
@@ -15,11 +15,6 @@ impl CollectionEntry {
     /// For a collection that one of its owners has dropped.
     pub fn found_dropped(&self) -> Self {
         Self { moves: Moves { running: Vec::new(), turn: None, ..self.moves.clone() }, ..self.begin_drop() }
-    }
-
-    /// No read of an earlier time will be served.
-    pub fn placed_again(&self, time: Timestamp) -> Self {
-        Self { placed_at: self.placed_at.max(time), ..self.redefined() }
     }
 
     /// For a group's copy of a collection that has no entry. It takes the name of `vacancy`.
