@@ -91,6 +91,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Format 30 opens after a full stop, and format 31's gates go](stopped-upgrades.md) | 2027-01-10 | current |
 | [Forming a cluster from one list of machines](forming-from-a-topology.md) | 2027-01-10 | current |
 | [Keeping drivers through a short cut, and through a rolling restart](drivers-through-cuts-and-restarts.md) | 2027-01-10 | current |
+| [One word for one meaning, and commands off `Operation`](one-word-one-meaning.md) | 2027-01-10 | current |
 | [Packing the ledger](packing-the-ledger.md) | 2027-01-10 | current |
 | [Refusals that drivers act on, and work that nobody waits for](refusals-and-time-limits.md) | 2027-01-10 | current |
 | [Thin LTO for release builds](thin-lto.md) | 2027-01-10 | current |
