@@ -34,8 +34,8 @@ check: test-tools
 	scripts/lint-python
 	$(CARGO) test --locked --workspace --exclude waybill-sim --exclude waybill-model --exclude waybill-fuzz --quiet
 
-# The release build ends with minutes on one core, so it runs beside the checks that do not need it.
-test: build-tools test-tools
+# RocksDB and the release build leave cores idle, so they run beside the installing of test tools and the checks that need no server.
+test: build-tools
 	$(MAKE) build & $(MAKE) lint test-rust; checked=$$?; wait $$! && exit $$checked
 	$(MAKE) test-drivers test-pymongo-suite test-open-bugs
 
@@ -51,7 +51,9 @@ test-rust: build-tools
 
 # A file at a time for each six cores, since most tests run a cluster of their own.
 test-drivers: test-tools build
-	.venv/bin/python -m pytest tests --ignore tests/bugs --dist loadfile --numprocesses $$(($$(nproc) / 6)) --durations 10
+	.venv/bin/python -m pytest tests --ignore tests/bugs -m "not alone" --dist loadfile --no-loadscope-reorder \
+	    --numprocesses $$(($$(nproc) / 6)) --durations 10
+	.venv/bin/python -m pytest tests --ignore tests/bugs -m alone
 
 test-pymongo-suite: test-tools build
 	.venv/bin/python tests/pymongo_suite.py

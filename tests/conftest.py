@@ -6,12 +6,29 @@ their expectations are checked against MongoDB itself. WAYBILL_TEST_PORTS, as LO
 
 import os
 import uuid
+from collections import Counter
 
 import pytest
 from harness import Cluster, shard
 from pymongo import MongoClient
 
 OTHER_URI = os.environ.get("WAYBILL_TEST_URI")
+
+# These files take longest. They begin first, so that no worker is left with one at the end.
+# Those that run a load generator are spaced out among them.
+LONGEST_FILES = """
+    restarting standby archive pairs containment backup tools_lose_nothing migrate differential long_lists chaos
+    restored_outcomes disk_runbooks stored_formats backup_any_state bench bad_disks reshaping grey_failures failover
+""".split()
+
+
+def pytest_collection_modifyitems(config, items):
+    """With --no-loadscope-reorder, workers take the longest files first, and then those with the most tests. Each file keeps its order."""
+    if config.getoption("loadscopereorder", default=True):
+        return
+    ranks = {f"test_{name}.py": rank for rank, name in enumerate(LONGEST_FILES)}
+    sizes = Counter(item.path for item in items)
+    items.sort(key=lambda item: (ranks.get(item.path.name, len(ranks)), -sizes[item.path]))
 
 
 def pytest_runtest_setup(item):

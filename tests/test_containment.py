@@ -142,6 +142,7 @@ def logged(cluster, text):
     return eventually(lines, f"a log says {text!r}")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize(
     ("command", "fault"),
     [*product(["find", "update"], ["abort", "spin"]), ("update", "segfault"), ("find", "overflow"), ("find", "swell")],
@@ -177,12 +178,14 @@ def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(
     assert "shop.things" in line and "{owner: ?, $expr: ?}" in line and "secret" not in line
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("lone", [{"workers_from_percent": 0, "worker_threads": 2}], indirect=True)
 @pytest.mark.parametrize("fault", ["abort", "spin"])
 def test_a_request_is_named_also_when_another_thread_has_the_links(lone, fault):
     test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, fault, "update")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize(
     "lone", [{"workers_from_percent": 0, "worker_threads": 4, "election_timeout_ms": 3000}], indirect=True
 )

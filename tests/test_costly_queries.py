@@ -140,6 +140,7 @@ def test_documents_that_are_only_locked_count_towards_a_transactions_size(client
         db.c.update_many({}, {"$set": {"a": 1}}, session=session)
 
 
+@pytest.mark.alone
 def test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead(cluster, client, db):
     db.c.insert_one({"_id": 1, "n": 0, "a": NAMES})
     term = cluster.process(cluster.primary("g0"))["term"]
@@ -154,6 +155,7 @@ def test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead(cluster, clie
     assert cluster.process(cluster.primary("g0"))["term"] == term
 
 
+@pytest.mark.alone
 def test_large_transactions_that_commit_at_once_leave_the_primary_time_to_lead(client, db):
     db.c.create_index("a")
     written = threading.Barrier(20, timeout=60)
@@ -175,6 +177,7 @@ def test_a_long_value_is_not_copied_for_each_of_a_long_list(db):
     assert db.c.distinct("_id", {"a": long, "b": {"$in": list(range(200_000))}}) == [7]
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("field", ["_id", "serial"])
 def test_a_batch_of_duplicates_of_large_documents_leaves_the_primary_time_to_lead(cluster, db, field):
     db.c.create_index("serial", unique=True)

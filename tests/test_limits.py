@@ -348,6 +348,7 @@ def test_unfinished_messages_and_unread_replies_cannot_fill_a_router(plain):
     assert peak_mib(router) < 600, "they sent 1,000 MiB"
 
 
+@pytest.mark.alone
 def test_ten_thousand_clients_are_served_at_once_in_little_memory(plain):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most < 10_500:

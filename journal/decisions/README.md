@@ -247,6 +247,7 @@ The problem, the options that were tried, and why one was chosen.
 | [The drills](drills.md) | 2027-01-04 | current |
 | [The simulator](simulator.md) | 2027-01-04 | current |
 | [One harness, and still two checkers](one-harness.md) | 2027-01-08 | current |
+| [How long `make test` takes](the-length-of-make-test.md) | 2027-01-10 | current |
 
 ## Transactions
 
