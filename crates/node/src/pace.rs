@@ -26,8 +26,6 @@ pub(crate) struct Pace {
     next_hurried: Instant,
     /// The last entry took longer than `GAP_MAX` to commit.
     is_sluggish: bool,
-    /// The primary's thread has little time to spare.
-    is_full: bool,
 }
 
 impl Pace {
@@ -58,13 +56,7 @@ impl Pace {
 
     /// Any transaction waits for three entries in turn, so those are hurried too, while that leaves half a burst for queues.
     pub(crate) fn has_ration_to_spare(&self, now: Instant) -> bool {
-        !self.is_full && self.next_hurried + HURRIED_GAP * (HURRIED_BURST / 2) <= now
-    }
-
-    /// The thread has lately run, or waited to, for this share of the time.
-    pub(crate) fn handle_load(&mut self, share: f64) {
-        let from = std::env::var("WAYBILL_UNHURRIED_FROM").map_or(f64::INFINITY, |it| it.parse().expect("a share"));
-        self.is_full = share >= if self.is_full { from * 0.85 } else { from };
+        self.next_hurried + HURRIED_GAP * (HURRIED_BURST / 2) <= now
     }
 
     pub(crate) fn may_propose(&mut self, now: Instant) -> bool {

@@ -21,7 +21,7 @@ pub(crate) struct Primary {
     in_flight: VecDeque<Proposal>,
     /// Majority-committed and not yet in the store.
     unapplied: VecDeque<Proposal>,
-    pub(crate) pace: Pace,
+    pace: Pace,
     /// It falls at once, and rises by degrees.
     pub(crate) commit_time: Duration,
     confirming: Option<Round>,

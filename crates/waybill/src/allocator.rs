@@ -4,45 +4,12 @@
 //! into that library: with libfaketime, which the fault tests use, that crashes before `main`.
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_void;
 
-use libmimalloc_sys::{mi_free, mi_malloc, mi_realloc, mi_zalloc};
-use mimalloc::MiMalloc;
-
-/// Every block of mimalloc's is aligned to a word at least.
-const PLAIN_ALIGNMENT_MAX: usize = size_of::<usize>();
+use libmimalloc_sys::{mi_free, mi_malloc};
 
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
-
-/// `MiMalloc` asks for an alignment every time, which takes a slower path. This asks only where a plain block might not do.
-struct Allocator;
-
-// SAFETY: either way the block is mimalloc's and has the layout's alignment, and `mi_free` takes blocks of both kinds.
-unsafe impl GlobalAlloc for Allocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_plain(layout) { mi_malloc(layout.size()).cast() } else { MiMalloc.alloc(layout) } }
-    }
-
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_plain(layout) { mi_zalloc(layout.size()).cast() } else { MiMalloc.alloc_zeroed(layout) } }
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe {
-            if is_plain(layout) { mi_realloc(block.cast(), size).cast() } else { MiMalloc.realloc(block, layout, size) }
-        }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
-        unsafe { mi_free(block.cast()) }
-    }
-}
-
-fn is_plain(layout: Layout) -> bool {
-    layout.align() <= PLAIN_ALIGNMENT_MAX
-}
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 // C++ lets a program replace these two. Its array, sized and non-throwing forms call them, and its aligned forms pair
 // only with each other.

@@ -31,7 +31,6 @@ pub(crate) struct Task {
     pub(crate) request: Request,
     pub(crate) answering: Answering,
     request_bytes: OnceCell<usize>,
-    is_all_increments: OnceCell<bool>,
     pub(crate) arrived: Instant,
     /// It is new work, and has not yet had a turn at the thread.
     pub(super) is_new: bool,
@@ -58,11 +57,6 @@ impl Task {
     /// As it was when it was first parked.
     pub(super) fn request_bytes(&self) -> usize {
         *self.request_bytes.get_or_init(|| encoded_size(&self.request))
-    }
-
-    /// Each review of a wait asks, and finding out means parsing the statements.
-    pub(super) fn is_all_increments(&self) -> bool {
-        *self.is_all_increments.get_or_init(|| is_all_increments(&self.request))
     }
 
     fn note_run(&mut self, env: &mut Env, outcome: &Result<(Reply, Safety)>) {
@@ -113,7 +107,6 @@ impl Scheduler {
             request,
             answering: Answering::AtOnce,
             request_bytes: OnceCell::new(),
-            is_all_increments: drafts.traits.map_or_else(OnceCell::new, |it| it.is_all_increments.into()),
             rank,
             arrived,
             behind: None,

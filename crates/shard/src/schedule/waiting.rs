@@ -18,7 +18,7 @@ use crate::schedule::task::Task;
 use crate::schedule::timings::Timings;
 use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
-use crate::txn::rank::priority_batch;
+use crate::txn::rank::{is_all_increments, priority_batch};
 use crate::txn::read_locks::is_read_lock;
 
 /// A transaction that has waited this long for a lock counts as stalled, and its read locks give way.
@@ -167,7 +167,7 @@ impl Waiting {
         now: Timestamp,
     ) -> Option<(Attempt, Timestamp)> {
         let Some(Parked { task, wait: Wait::ToWrite(key), .. }) = self.parked.get_mut(&ticket) else { return None };
-        let rank = priority_batch(&task.request, task.rank, now, |_| task.is_all_increments())?;
+        let rank = priority_batch(&task.request, task.rank, now, is_all_increments)?;
         txns.dequeue_waiter(key, ticket, std::mem::replace(&mut task.rank, rank));
         txns.enqueue_waiter(&Wait::ToWrite(key.clone()), ticket, task.rank, false);
         writer(&task.request).map(|(attempt, _)| (attempt, rank))

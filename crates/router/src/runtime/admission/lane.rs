@@ -66,9 +66,6 @@ impl Load {
     /// The longer a line's head has `waited`, the more delay is borne for it. Longer queues make larger batches, so the line drains
     /// sooner. And of the threads that share a full group, those with the longest waits then get more of it, until the waits are alike.
     pub(super) fn borne_for(self, waited: Duration) -> Self {
-        static IS_STRICT: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("WAYBILL_STRICT_GATE").is_some());
-        let waited = if *IS_STRICT { Duration::ZERO } else { waited };
         Self { pressure: self.pressure / (1.0 + waited.div_duration_f64(LONG_WAIT)).sqrt(), ..self }
     }
 }
