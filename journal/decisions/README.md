@@ -100,6 +100,7 @@ The problem, the options that were tried, and why one was chosen.
 
 | Page | Date | Status |
 |---|---|---|
+| [Five trials for a full primary, none of which gained](five-trials-for-a-full-primary.md) | 2027-01-10 | record |
 | [Taking work off a hub's deciding thread](the-hubs-thread.md) | 2027-01-10 | current |
 | [The slice: parts of the full-size cluster, on one machine](the-slice.md) | 2027-01-10 | current |
 

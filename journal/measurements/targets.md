@@ -37,7 +37,7 @@ A row marked † was not measured again, and is from [an earlier comparison of r
 | Twice the peak for 10 s drains in (one run)† | 10 s | 5 s | |
 | Moves' share of the writes beside a full hub† | 14% | 14.0% | |
 | Other items' p99 beside a crowded item, over their usual† | 1.25 | 1.42 | |
-| The backlog's script passes | ten times in a row | four times of seven | |
+| The backlog's script passes | ten times in a row | [three of three](../decisions/five-trials-for-a-full-primary.md) on 32 quiet cores; four of seven on eight shared ones | |
 
 ## Size, and the long jobs
 

@@ -58,3 +58,5 @@ Compilers and tests shared those cores during the last three runs, so those may 
 | About 7,800 | It could not tell: a third was unserved before the burst | |
 | 4,704 | 50% | 20 |
 | About 5,000 | It could not tell: a tenth was unserved before the burst | |
+
+**On 32 quiet cores,** [the release build of 85e5569d](../../decisions/five-trials-for-a-full-primary.md) passed three times of three. It served 91 to 95% in the burst, and ended owing 2.9, 0.4 and 0.1 seconds' writes. Ten runs have not been made, so it stays open.
