@@ -572,3 +572,13 @@ def test_a_promotion_just_as_a_pipeline_begins_its_output_leaves_no_temporary_co
             eventually(lambda: len(pair.far.bank.list_collection_names()) == 2, "the standby has the temporary collection")
             pair.promote("--without-source")
         assert pair.far.bank.list_collection_names() == ["accounts"]
+
+
+def test_a_source_whose_first_router_hangs_is_still_stopped_and_drained():
+    with Pair.running(1, 1) as pair:
+        with pair.following():
+            open_accounts(pair.near)
+        transfer(pair.near, 0, 1)
+        with paused([pair.source.process("router-0")["pid"]]):
+            assert pair.promote()["drained"]
+        pair.assert_alike()

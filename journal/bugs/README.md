@@ -176,6 +176,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An import with the wrong delimiter stored whole rows](backups/bug-import_with_the_wrong_delimiter_stores_whole_rows.md) | 2027-01-10 | fixed |
 | [Each segment of an archive listed the whole ledger](backups/bug-each_segment_of_an_archive_lists_the_whole_ledger.md) | 2027-01-10 | fixed |
 | [One reset upload began a base again](backups/bug-one_reset_upload_begins_a_base_again.md) | 2027-01-10 | fixed |
+| [Tools waited ten seconds for a first router that hung](backups/bug-tools_wait_for_a_first_router_that_hangs.md) | 2027-01-10 | fixed |
 
 ## Catalog
 

@@ -15,7 +15,7 @@ It read [the design](../decisions/a-standby-cluster.md) and its code, and then r
 | Sharding a collection that was being updated cost a whole copy of the cluster, in each of three runs | Fixed, and checked again |
 | [A second standby is emptied with its stopped source](../../tests/bugs/backups/second_standby_is_emptied_with_its_stopped_source.py), and raises no alert | Fixed after this check: the follower exits, and keeps its copy |
 | [A promoted cluster with an old catalog refuses new collections](../../tests/bugs/backups/promoted_cluster_with_an_old_catalog_refuses_new_collections.py) | Fixed after this check |
-| With one of the standby's routers paused, `promote` took 10.0 s in two of eight runs | Open, with no script. It was not traced |
+| With one of the standby's routers paused, `promote` took 10.0 s in two of eight runs | [Fixed](../bugs/backups/bug-tools_wait_for_a_first_router_that_hangs.md) after this check |
 | A promotion just as a `$out` began left an empty `tmp.agg_out` collection, in three of twelve runs | [Fixed](../bugs/backups/bug-promotion_leaves_a_temporary_collection.md) after this check |
 
 ## What it ran

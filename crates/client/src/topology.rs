@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -42,6 +44,8 @@ pub(crate) struct Server {
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const SLOW_HEARTBEAT: Duration = Duration::from_millis(450);
+/// At the first contact, each host has this long to answer before the next is tried too.
+const HEAD_START: Duration = Duration::from_secs(1);
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Topology {
@@ -163,12 +167,19 @@ pub struct NoServer {
     pub may_pass: bool,
 }
 
-/// A router that is cut off fails it, and is chosen only if no other answers.
+/// A router that is cut off fails it, and is chosen only if no other answers. One that hangs holds up the next for only a moment.
 async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<(Connection, RawDocumentBuf)> {
     let (mut problems, mut may_pass, mut cut_off) = (Vec::new(), false, None);
-    for host in hosts {
+    let greet = async |host| {
         let mut reply = Vec::new();
-        match timeout(CONNECT_TIMEOUT, Connection::open(dialer, host, &mut reply)).await {
+        (timeout(CONNECT_TIMEOUT, Connection::open(dialer, host, &mut reply)).await, host, reply)
+    };
+    let (mut untried, mut greetings) = (hosts.iter().map(String::as_str), FuturesUnordered::new());
+    loop {
+        greetings.extend(untried.next().map(greet));
+        let Ok(answered) = timeout(HEAD_START, greetings.next()).await else { continue };
+        let Some((outcome, host, reply)) = answered else { break };
+        match outcome {
             Ok(Ok(connection)) => match body(&reply).context("malformed hello")?.to_owned() {
                 hello if hello.get_str("errmsg").is_ok() => cut_off = Some((connection, hello)),
                 hello => return Ok((connection, hello)),
