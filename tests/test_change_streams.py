@@ -275,6 +275,54 @@ def test_a_lookup_does_not_run_a_costly_filter_on_all_later_events(db):
         assert next(cursor)["fullDocument"] == {"_id": 0, "n": 100_000}
 
 
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("streams, batch_size", [(1, None), (1, 70), (12, None)])
+def test_streams_that_read_ahead_give_each_event_once_through_a_failover(streams, batch_size):
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client:
+        scans, keys = shard(client.freight.scans), range(600)
+        with scans.watch() as stream:
+            opening = stream.resume_token
+        scans.insert_many({"_id": key} for key in keys)
+        for first in keys[::20]:
+            with client.start_session() as session:
+                for key in keys[first : first + 20]:
+                    scans.update_one({"_id": key}, {"$set": {"n": key}})
+                batch = {"_id": {"$gte": first, "$lt": first + 20}}
+                session.with_transaction(lambda it, batch=batch: scans.update_many(batch, {"$set": {"image": bytes(20_000)}}, session=it))
+        present = {document["_id"]: document for document in scans.find()}
+
+        def watch(token):
+            return scans.watch(full_document="updateLookup", resume_after=token, batch_size=batch_size)
+
+        def follow(_):
+            with watch(opening) as stream:
+                events = take(stream, 2 * len(keys))
+                halfway.wait(60)
+                events += take(stream, len(keys))
+                assert stream.try_next() is None
+            return events
+
+        halfway = threading.Barrier(streams, lambda: cluster.restart(cluster.primary("g0")))
+        with ThreadPoolExecutor(streams) as pool:
+            events, *others = pool.map(follow, range(streams))
+        assert others == [events] * (streams - 1)
+        tokens, updates = [event["_id"]["_data"] for event in events], events[len(keys) :]
+        assert tokens == sorted(set(tokens))
+        assert sorted(event["documentKey"]["_id"] for event in updates) == sorted([*keys, *keys])
+        assert all(event["fullDocument"] == present[event["documentKey"]["_id"]] for event in updates)
+        assert [place % 40 for place, event in enumerate(updates) if event.get("lastInTransaction")] == [39] * 30
+
+        # A cursor's token must not pass what has only been read ahead.
+        token, resumed = opening, []
+        while len(resumed) < len(events):
+            with watch(token) as stream:
+                resumed += take(stream, 1)
+                while stream._cursor._has_next() or len(resumed) % 300:
+                    resumed += take(stream, 1)
+                token = stream.resume_token
+        assert resumed == events
+
+
 def test_images_are_kept_only_while_the_option_is_on(db):
     collection = db.create_collection("a", **IMAGES)
     assert collection.options() == IMAGES

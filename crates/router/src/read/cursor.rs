@@ -301,6 +301,7 @@ impl Operation {
             return Ok(Batch { documents, cursor: None, resume_token });
         }
         results.put_aside(&self.share())?;
+        results.changes.iter_mut().for_each(|stream| stream.read_ahead(self));
         if time_left.is_some() {
             // The clock stands still during a turn, so a batch that never waited would be free.
             Box::pin(worker.pacer().pause()).await;

@@ -130,6 +130,11 @@ impl Executor {
         !lock(&self.ready).is_empty()
     }
 
+    pub(super) fn spawn_for_same_payer(&self, task: Task) {
+        let TaskId { slot, .. } = self.spawn(task);
+        self.slots.borrow_mut()[slot].payer = self.payer.get();
+    }
+
     /// For the task that calls it, from now on.
     pub(super) fn work_for(&self, tenant: Tenant, database: Option<&str>) {
         self.payer.set(Some(Payer { tenant, database: database.map(|name| FxBuildHasher.hash_one(name)) }));

@@ -1,5 +1,6 @@
 //! Change streams: opening one, and the commands that say how much history is kept.
 
+mod ahead;
 mod lookup;
 mod output;
 mod source;

@@ -18,6 +18,8 @@ use crate::operation::Operation;
 /// up to the second while groups that can be reached take longer.
 const ROUND_TIMES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(16)];
 const STALLED_PAUSE: Duration = Duration::from_millis(15);
+/// A round of requests that gives this much has probably left more.
+const FAR_BEHIND_BYTES: usize = 512 << 10;
 
 pub(super) struct EventSource {
     pub(super) watched: Watched,
@@ -35,6 +37,7 @@ pub(super) struct EventSource {
     round_time: Duration,
     /// Whether it has read the groups, or taken events, for the present batch. That then ends on time, even if a pipeline drops them all.
     has_read: bool,
+    is_far_behind: bool,
 }
 
 /// Enough to find an event again.
@@ -52,9 +55,22 @@ impl Bookmark {
 
 impl EventSource {
     pub(super) fn new(watched: Watched, from: Timestamp, uses_plain: bool) -> Self {
-        let (events, first, merge, ticket, turn, memory, has_read) = Default::default();
+        let (events, first, merge, ticket, turn, memory, has_read, is_far_behind) = Default::default();
         let (next, round_time) = (Position::start_of(from), ROUND_TIMES[0]);
-        Self { watched, events, next, first, merge, uses_plain, ticket, turn, memory, round_time, has_read }
+        Self {
+            watched,
+            events,
+            next,
+            first,
+            merge,
+            uses_plain,
+            ticket,
+            turn,
+            memory,
+            round_time,
+            has_read,
+            is_far_behind,
+        }
     }
 
     /// No event that is still to come is earlier.
@@ -96,6 +112,29 @@ impl EventSource {
         (self.turn, self.memory, self.has_read) = Default::default();
     }
 
+    /// Whether it is still behind the tail, and memory was not too short for what it has read.
+    pub(super) fn may_be_kept(&self) -> bool {
+        self.merge.is_some() && self.turn.is_none()
+    }
+
+    pub(super) fn should_read_ahead(&self) -> bool {
+        self.is_far_behind && self.merge.is_some() && self.events.is_empty()
+    }
+
+    /// Gives a source that goes on from here with what has been read of the groups. This one is left as if it had been rewound.
+    pub(super) fn split_off(&mut self) -> Self {
+        assert!(self.events.is_empty(), "a source was split with events to give");
+        let (next, first, merge) = (self.next.clone(), self.first.clone(), self.merge.take());
+        let blank = Self::new(self.watched.clone(), next.time, self.uses_plain);
+        Self { next, first, merge, round_time: self.round_time, ..blank }
+    }
+
+    /// Goes on as the source that `split_off` gave, which may have been filled since. `memory` counts what that holds.
+    pub(super) fn rejoin(&mut self, ahead: Self, memory: Reservation) {
+        assert!(self.events.is_empty(), "a source was filled while it was being read ahead");
+        *self = Self { has_read: !ahead.events.is_empty(), memory: Some(memory), ..ahead };
+    }
+
     /// Takes one step towards more events. False if it has waited until then in vain. One that `is_urgent` passes the queue.
     ///
     /// A group that cannot be reached is only a wait. An error would use up a driver's one attempt to resume.
@@ -130,6 +169,7 @@ impl EventSource {
         (self.ticket, self.memory, self.has_read) = (None, None, true);
         self.read_groups(worker).await?;
         let (share, bytes) = (operation.share(), self.bytes());
+        self.is_far_behind = bytes >= FAR_BEHIND_BYTES;
         if share.is_tight(bytes) || self.memory.insert(share.reserve()).resize(bytes).is_err() {
             self.turn = Some(turn);
         }

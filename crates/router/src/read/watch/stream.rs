@@ -13,6 +13,7 @@ use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, field};
 use waybill_protocol::{Document, Instant, Position, TransactionId};
 
+use super::ahead::ReadAhead;
 use super::lookup::LookedUp;
 use super::output::Output;
 use super::source::{Bookmark, EventSource};
@@ -33,6 +34,8 @@ pub(in crate::read) struct ChangeStream {
     source: EventSource,
     presentation: Presentation,
     looked_up: LookedUp,
+    /// It goes on from where `source` ends, which has no events meanwhile.
+    ahead: Option<ReadAhead>,
     output: Output,
     held: Option<Held>,
     /// The event of a held result that was let go, and how far the pipeline had dropped all those after it.
@@ -89,6 +92,7 @@ impl ChangeStream {
             source,
             presentation,
             looked_up,
+            ahead: None,
             output,
             held,
             reached: None,
@@ -131,6 +135,16 @@ impl ChangeStream {
         self.source.put_aside();
     }
 
+    /// Comes after `put_aside`.
+    pub(in crate::read) fn read_ahead(&mut self, operation: &Operation) {
+        if self.ahead.is_none() && self.end.is_none() && self.failure.is_none() {
+            // A filter may drop an update before it is looked up.
+            let looks_up =
+                self.presentation.full_document == FullDocument::UpdateLookup && self.output.filter().is_none();
+            self.ahead = ReadAhead::start(operation, &mut self.source, &mut self.looked_up, looks_up);
+        }
+    }
+
     /// Lets go of all that it can make again. Gives the results that are ready, which then count as sent.
     pub(in crate::read) fn shed(&mut self) -> Vec<Document> {
         self.rewind();
@@ -143,7 +157,7 @@ impl ChangeStream {
             self.reached = Some((held.token.position.clone(), self.source.bookmark()));
         }
         self.source.rewind(large.map(|held| held.bookmark));
-        self.looked_up = LookedUp::default();
+        (self.looked_up, self.ahead) = Default::default();
     }
 
     fn pop_ready(&mut self) -> Option<Document> {
@@ -270,6 +284,13 @@ impl ChangeStream {
         if self.awaited.is_none() && self.held.is_none() {
             // It may wait for long, and the pipeline has dropped whatever it borrowed for.
             operation.batch_loan = Loan::default();
+        }
+        if let Some(ahead) = self.ahead.take()
+            && let Some(prefetched) = ahead.finish(operation).await
+        {
+            self.source.rejoin(prefetched.source, prefetched.memory);
+            self.looked_up = prefetched.looked_up;
+            return Ok(true);
         }
         let until = self.awaited.as_ref().map_or(self.until, |(_, until)| *until);
         self.source.fill(operation, until, self.awaited.is_some()).await

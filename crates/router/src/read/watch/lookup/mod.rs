@@ -66,17 +66,18 @@ impl LookedUp {
         self.found.remove(event).flatten()
     }
 
-    /// Looks up the first of these events, which is an update, and perhaps others.
+    /// Looks up the first update among these events, and perhaps others.
     pub(super) async fn fetch(
         &mut self,
         operation: &Operation,
         events: &VecDeque<Arc<Event>>,
         is_dropped: impl Fn(&Event) -> bool,
     ) -> Result<(), Cause> {
-        let (worker, first) = (&operation.worker, Update::of(&events[0]).expect("the caller found an update"));
+        let (worker, mut events) = (&operation.worker, events.iter().take(AHEAD_EVENTS_MAX));
+        let Some(first) = events.find_map(|event| Update::of(event)) else { return Ok(()) };
         // A filter may be costly, so this looks only as far ahead as one slice of work reaches.
         let (pacer, mut key_bytes) = (worker.pacer(), 0);
-        let later = (events.iter().take(AHEAD_EVENTS_MAX).skip(1).take_while(|_| !pacer.is_due()))
+        let later = (events.take_while(|_| !pacer.is_due()))
             .filter_map(|event| Update::of(event))
             .take(self.reach.unwrap_or(FIRST_REACH) - 1)
             .filter(|it| !self.found.contains_key(&it.event.position) && !is_dropped(it.event))
