@@ -72,6 +72,24 @@ and was still ready to run in 88% of samples. So **the gain is small, and that t
 
 Another wrong guess was that the tool's single stream held a restore back. Sixteen streams into one group only filled the primary's thread.
 
+### A second profile
+
+A release build loaded 664 MB into one group on eight cores, which other work shared. It took 7.2 to 9.5 s in four runs. Sixteen jobs took 7.9 s, and data directories in memory 9.5 s, so neither the tool's streams nor the disk bind.
+The cores were idle for under a tenth of the time. The primary's thread ran for 45% of it, and waited for a core for another 40%.
+
+| CPU-seconds, in one run | Primary | Both secondaries |
+|---|--:|--:|
+| The node's thread | 3.8 | 2.2 |
+| Drafting on workers; the digest | 2.6 | 1.5 |
+| Writing to the memtables | 1.8 | 3.8 |
+| Flushing | 2.4 | 4.6 |
+| Compacting | 0.8 | 1.1 |
+| The log and the links | 1.2 | 1.2 |
+
+With the routers' 2.9 and the catalog's 0.7 that is 31 CPU-seconds, so eight cores allow 170 MB/s before the tool has any. With cores to spare, the primary's thread allows 175.
+The largest parts of the whole are LZ4 in flushes and the memtables' skip lists, at 9% each. On the primary's thread the largest function has 13%, and is the inlined loop over statements, with no hot line.
+Weaker compression would cost every user disk, and rows already reach the skip lists in order. So nothing was changed: the aim still needs a path that bypasses the statements and the memtables.
+
 ## The p99
 
 A move's p99 rose from about 8 ms to 18 to 24 beside a backup at full speed, through a router that the job did not use, and to 33 to 45 through the job's. The primary's thread gained only 0.2 CPU-s in a backup of 996 MB.

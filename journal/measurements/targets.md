@@ -49,7 +49,7 @@ A row marked † was not measured again, and is from [an earlier comparison of r
 | Resync, likewise | 250; 2 | 191 to 209; 1.3 to 1.5 | 56; 1.1 |
 | [Bytes that stay for each write](../decisions/packing-the-ledger.md) | under 4 | unchanged | 1.72 |
 | [Events a second to the archive](../decisions/change-feeds.md), with two processes | 300,000 | not run | 208,000 to 328,000 |
-| [To a stream with `updateLookup`](../decisions/lookups-in-batches.md) | 150,000 | not run | 46,000 to 50,000 |
+| [To a stream with `updateLookup`](../decisions/lookups-in-batches.md) | 150,000 | 17% more than before, on a crowded machine | 46,000 to 50,000 |
 
 ## New features, and the rest
 
