@@ -323,3 +323,19 @@ def status_or_unknown(client, identity):
     except OperationFailure as error:
         assert error.code == OUTCOME_UNKNOWN
         return "unknown"
+
+
+def test_a_repair_from_a_backup_that_has_a_shorter_shard_key_tells_twins_apart(own, tmp_path):
+    cluster, client = own
+    pallets, key = laid_out(client, "pallets", "site", ["g0", "g1"]), {"site": 1, "bay": 1}
+    pallets.insert_many({"_id": id, "site": site, "bay": bay} for id, site, bay in [("twin", 1, 0), ("twin", 11, 0), ("lost", 2, 9), ("kept", 2, 1)])
+    pallets.create_index(list(key.items()))
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    with pallets.watch():
+        pallets.delete_one({"_id": "twin", "site": 1})
+    client.admin.command("refineCollectionShardKey", pallets.full_name, key=key)
+    client.admin.command("moveRange", pallets.full_name, min={"site": 2, "bay": 5}, toShard="g1")
+    with losing(cluster, client, "g1"):
+        assert ids(pallets.find()) == ["kept"]
+        repair(cluster, tmp_path)
+        assert sorted((it["_id"], it["site"]) for it in pallets.find()) == [("kept", 2), ("lost", 2), ("twin", 11)]

@@ -46,6 +46,18 @@ None was built but the last, so they have no figures.
 | Pass every owner's receipts to every other, in place of remembering the old key | Writes would have to pause between the two keys |
 | **Check, switch, and list by the sweep that a vouched group already uses** | Chosen: no new message or row, and one new field in the catalog. It reads the collection twice |
 
+## What it costs
+
+One customer's documents in one group, beside one writer, on a quick build and a crowded machine. Each is a single run.
+
+| Pace of the listing | Documents | Check | Listing | Slowest write meanwhile |
+|---|---|---|---|---|
+| A sweep's, for which nobody waits | 400,000 of 0.5 KB | 166 s for both | | 46 ms |
+| An index build's | 100,000 of 1.5 KB | 16 s | 5 s | 44 ms |
+
+The check goes at the pace of `shardCollection`'s listing, and rests twice as long as each step took. In the second run the balancer had spread the customer over three groups 4 s later.
+An update by the old key and `_id` then took 11 ms at the median, against 5 ms before, since it must search.
+
 ## What is refused
 
 - A time series (238). Nothing is known to break, but its sorted `metaField` has not been tried with a longer key.
