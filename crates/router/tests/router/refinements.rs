@@ -10,6 +10,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, Pending};
+use crate::vouching::forgetting;
 
 fn by_bin() -> RawDocumentBuf {
     rawdoc! { "site": 1, "bin": 1 }
@@ -282,4 +283,22 @@ fn no_range_moves_while_documents_are_checked_and_the_balancer_finishes_for_a_de
     cluster.finish(moving).unwrap();
     assert_eq!(key_of(&mut cluster), by_bin());
     assert_eq!(cluster.counts().iter().sum::<i32>(), 1);
+}
+
+#[test]
+fn a_vouched_group_or_catalog_that_has_forgotten_a_refinement_catches_up() {
+    for (forgetful, has_moved) in [GroupId(1), GroupId::CATALOG].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = indexed(Cluster::with_sites(), 40);
+        forgetting(&mut cluster, forgetful, |cluster| {
+            refine(cluster, by_bin()).unwrap();
+            if has_moved {
+                give(cluster, rawdoc! { "site": 1, "bin": 30 }, "g2");
+            }
+        });
+        cluster.pass(3000);
+        assert_eq!(cluster.counts(), [0; 40]);
+        give(&mut cluster, rawdoc! { "site": 1, "bin": 10 }, "g0");
+        assert_eq!(write(&mut cluster, add_one(rawdoc! { "site": 1 }, true)).unwrap().modified, 40);
+        assert_eq!((key_of(&mut cluster), cluster.counts()), (by_bin(), vec![1; 40]));
+    }
 }
