@@ -211,6 +211,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         std::mem::take(&mut self.handover.is_wanted)
     }
 
+    /// Whether the secondary that would succeed it is on a quicker machine.
+    pub fn is_outpaced(&self) -> bool {
+        self.best_secondary(false).is_some_and(|successor| self.is_on_quicker_machine(successor))
+    }
+
     pub fn has_successor(&self) -> bool {
         self.best_secondary(true).is_some()
     }

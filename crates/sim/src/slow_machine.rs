@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bson::doc;
+
 use crate::busy_item::{PAPERS_PER_CLIENT, draw_move, set_up};
 use crate::client::Driver;
 use crate::dice::{Dice, micros, millis, seconds};
@@ -52,14 +54,33 @@ async fn work(mut driver: Driver, client: i32, latencies: Latencies) -> Result<(
     Ok(())
 }
 
-/// Returns the p99 of a move as usual, during the time for recovery, and after it.
-fn measure(fault: Fault) -> Result<[Duration; 3], Violation> {
+/// Opens one transaction after another at the first warehouse, and times each opening. None needs another's locks.
+async fn visit(mut driver: Driver, client: i32, stay: Duration, latencies: Latencies) -> Result<(), Violation> {
+    let insert = doc! {"insert": "stock", "documents": [{"site": 0, "item": ITEMS + client}]};
+    loop {
+        let pause = driver.dice.span(Duration::ZERO..=PAUSE_MAX);
+        driver.port.sleep(pause).await;
+        let (began, mut transaction) = (driver.port.now(), driver.start_transaction());
+        driver.statement(&mut transaction, insert.clone()).await?;
+        latencies.borrow_mut().push(driver.port.now() - began);
+        driver.port.sleep(stay).await;
+        driver.abort(&transaction).await?;
+    }
+}
+
+fn stocked_world() -> Result<World, Violation> {
     let shape =
         Shape { latency_max: millis(1), client_latency: Some(micros(100)), has_zones: true, ..Shape::new(GROUPS, 2) };
     let mut world = World::new(shape, Dice::new(0), false)?;
     world.register_groups(GROUPS)?;
     let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, CLIENTS, ITEMS));
     world.finish(&[installer], seconds(60), "creating the collections")?;
+    Ok(world)
+}
+
+/// Returns the p99 of a move as usual, during the time for recovery, and after it.
+fn measure(fault: Fault) -> Result<[Duration; 3], Violation> {
+    let mut world = stocked_world()?;
     let latencies = Latencies::default();
     for client in 0..CLIENTS {
         world.spawn(world.patient_lock_predictor(), |driver| work(driver, client, latencies.clone()));
@@ -113,4 +134,25 @@ fn moves_recover_from_a_machine_whose_packets_are_late() {
 #[test]
 fn moves_recover_from_a_machine_that_runs_in_short_bursts() {
     assert_recovers(Fault::TenthSpeed(millis(20)));
+}
+
+#[test]
+fn a_busy_primary_leaves_a_slow_machine_without_waiting_for_a_transaction_that_stays_open() -> Result<(), Violation> {
+    const CROWD: i32 = 200;
+    let (mut world, latencies) = (stocked_world()?, Latencies::default());
+    world.run_for(RECOVERY)?;
+    for client in 0..=CROWD {
+        let stay = if client == CROWD { RECOVERY } else { Duration::ZERO };
+        world.spawn(world.patient_lock_predictor(), |driver| visit(driver, client, stay, latencies.clone()));
+    }
+    let primary = world.primary(0).expect("the group has a primary");
+    world.network.late_senders = (vec![Process::Node(primary)], millis(20));
+    let has_left = |world: &World| world.primary(0).is_some_and(|successor| successor != primary);
+    assert!(world.run_until(RECOVERY, has_left)?, "the primary stayed");
+    world.run_for(seconds(1))?;
+    let slowest = latencies.take().into_iter().max().expect("some transactions have begun");
+    println!("the longest wait to begin a transaction was {slowest:.1?}");
+    assert!(slowest > millis(200), "the drain held nobody up");
+    assert!(slowest < seconds(1));
+    Ok(())
 }
