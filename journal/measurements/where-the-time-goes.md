@@ -18,6 +18,14 @@ The first run asked what rate 35824320 holds, whether packets or bytes fill the 
 4. How many moves a second does the busiest item pass?
 5. Which machines should the ten-minute run have?
 
+The third run, of 03e05727, asks:
+
+1. What rate do sixty groups hold for ten minutes, on data of four times the cache, and what is a move's p99 beside that at a tenth of the peak?
+2. Do primaries leave slow machines by themselves, and do they flap?
+3. How long is a group silent when a hub's primary is killed or paused, or a zone loses power? Does a burst drain?
+4. What do the busiest item and `--wide` cost?
+5. What binds at the peak and above it, and does `turn_gap_percent=30` help?
+
 ## Method
 
 Sixty virtual machines held 183 nodes, with `cache_mib=512`, and each router had a machine that it shared with the Go job. These are release builds, with the usual schema, 500,000 documents and no TLS. The data fits the cache, so only the machines and the rate are at full size.
