@@ -18,7 +18,8 @@ def parse_options() -> argparse.Namespace:
     control = steps.add_parser("control", help="send small and large packets for 30 s, beside `watch` and with no job")
     wait = steps.add_parser("wait", help="return so long after a run of the Go job has begun its arrivals")
     fault = steps.add_parser("fault", help="kill or pause a group's primary during a run, if it is on this machine")
-    for step in (grade, watch, timed, control, fault):
+    gaps = steps.add_parser("gaps", help="write to every group during a run, and record how long each was silent")
+    for step in (grade, watch, timed, control, fault, gaps):
         step.add_argument("--records", type=Path, required=True, help="this machine's own folder")
     for step in (grade, watch, control):
         step.add_argument("--host", required=True, help="this machine's name")
@@ -27,13 +28,15 @@ def parse_options() -> argparse.Namespace:
     grade.add_argument("--data", type=Path, required=True, help="a folder on the nodes' disk")
     for step in (watch, fault):
         step.add_argument("--logs", type=Path, required=True, help="as given to fleet.py")
-    for step in (wait, fault):
+    for step in (wait, fault, gaps):
         step.add_argument("--uri", required=True, help="of a router; needs PyMongo")
         step.add_argument("--run", required=True, help="the name that the run was given")
+    for step in (wait, fault):
         step.add_argument("--after", type=float, required=True, metavar="SECONDS")
     fault.add_argument("kind", choices=faults.SIGNALS)
     fault.add_argument("group")
     fault.add_argument("--seconds", type=float, default=10, help="how long a pause lasts, or how long to wait after a kill")
+    gaps.add_argument("--seconds", type=float, required=True)
     watch.add_argument("--uri", help="of the router on this machine, if it has one; needs PyMongo")
     timed.add_argument("name")
     timed.add_argument("command", nargs="+")
@@ -70,6 +73,8 @@ def main() -> int:
             machine.control(options.host, options.hosts, options.port, options.records)
         case "fault":
             faults.strike(options.kind, options.group, options.seconds, options.uri, options.run, options.after, options.logs, options.records)
+        case "gaps":
+            faults.time_gaps(options.uri, options.run, options.seconds, options.records)
         case "timed":
             return machine.timed(options.name, options.command, options.records)
     return 0

@@ -20,7 +20,8 @@ PROTOCOL_COUNTERS = {"OutSegs", "RetransSegs", "TCPTimeouts", "TCPLossProbes", "
 # From <linux/sched.h>.
 PF_KTHREAD = 0x200000
 METRIC = re.compile(r"^waybill_(\w+)(?:\{(.*)\})? (\S+)$", re.MULTILINE)
-GAUGES = {"primary", "waiting_requests", "open_transactions", "prepared_transactions", "connections", "links", "gate_waiting", "store_bytes"}
+GAUGES = {"primary", "waiting_requests", "open_transactions", "prepared_transactions", "connections", "links", "store_bytes"}
+GAUGES |= {"gate_waiting", "gate_places"}
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 

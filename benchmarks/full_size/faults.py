@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.full_size import counters, machine
@@ -14,6 +15,10 @@ POLL_S = 0.2
 PATIENCE_S = 600
 # Every member looks this long before the fault, or one that looked late might find that it had just been elected.
 LOOK_AHEAD_S = 1
+WRITE_EVERY_S = 0.1
+# A write that takes less is not recorded.
+GAP_S_MIN = 0.25
+KEYS_TO_LOCATE = 1000
 
 
 def sleep_until(due: float) -> None:
@@ -54,3 +59,23 @@ def strike(kind: str, group: str, seconds: float, uri: str, run: str, after: flo
         finally:
             if kind == "pause":
                 os.kill(pid, signal.SIGCONT)
+
+
+def time_gaps(uri: str, run: str, seconds: float, records: Path) -> None:
+    """Writes to each group ten times a second, and records the slow writes. It uses the collection that `watch` has made."""
+    import pymongo
+
+    with pymongo.MongoClient[dict](uri, w="majority") as client:
+        keys = [{"_id": f"gap/{number}"} for number in range(KEYS_TO_LOCATE)]
+        key_of = dict(zip(client.probes.command("locate", "probes", keys=keys)["groups"], keys, strict=True))
+        end = start_of(uri, run) + seconds
+
+        def write_to(group: str) -> None:
+            while (began := time.time()) < end:
+                client.probes.probes.update_one(key_of[group], {"$inc": {"writes": 1}}, upsert=True)
+                if time.time() - began >= GAP_S_MIN:
+                    machine.note_event(records, f"gap/{group}", began, time.time())
+                time.sleep(WRITE_EVERY_S)
+
+        with ThreadPoolExecutor(len(key_of)) as pool:
+            list(pool.map(write_to, key_of))

@@ -275,6 +275,7 @@ def _waiting_rows() -> Iterator[Row]:
         step.in_line(cause) for cause in GATE_CAUSES
     ]
     yield "Changes of primary; campaigns", lambda step: (count(step, "elections"), count(step, "campaigns"))
+    yield "Ranges that moved; waits for the disk in a second", lambda step: (count(step, "ranges_handed_over"), step.metric("disk_waits"))
 
 
 def main_table(hardware: Hardware, steps: list[Step]) -> str:
@@ -300,10 +301,10 @@ def recovery_table(steps: list[Step]) -> str:
     def row(step: Step) -> list[Cell]:
         worst = min(second["txns"] for second in step.timeline), max(second["txn_p99_ms"] for second in step.timeline)
         about: list[Cell] = [step.run.name, step.offered, len(step.timeline), ", ".join(step.faults)]
-        return [*about, step.slowest_update_ms(), *worst, step.seconds_to_recover()]
+        return [*about, max(step.gaps_ms, default=math.nan), step.slowest_update_ms(), *worst, step.seconds_to_recover()]
 
-    head = ["Run", "Offered", "Seconds", "Faults", "Slowest update, at the median router", "Fewest moves in a second"]
-    return _markdown([*head, "Worst second's move p99", "Seconds until no backlog; until moves are as before"], map(row, steps))
+    head = ["Run", "Offered", "Seconds", "Faults", "A group's longest gap", "Slowest update, at the median router"]
+    return _markdown([*head, "Fewest moves in a second", "Worst second's move p99", "Seconds until no backlog; until moves are as before"], map(row, steps))
 
 
 def lines_table(steps: list[Step]) -> str:
@@ -317,9 +318,11 @@ def lines_table(steps: list[Step]) -> str:
             if line(primary) >= 1:
                 load: list[Cell] = [usage.metric("statements", primary.process), _percent(primary.running, primary.waiting)]
                 machine = [*_percent(usage.cpu("steal")), step.round_trip_ms(0.5, [usage])]
-                yield [step.run.name, step.offered, primary.process, line(primary), *load, *machine]
+                held = (line(primary), step.places(primary.process.rpartition("-")[0]), usage.metric("waiting_requests", primary.process))
+                yield [step.run.name, step.offered, primary.process, held, *load, *machine]
 
-    head = ["Run", "Offered", "Longest line's primary", "In line", "Statements", "Deciding: running; waiting", "% stolen", "Round trip"]
+    head = ["Run", "Offered", "Longest line's primary", "In line; places at the gate; waiting in the primary", "Statements"]
+    head += ["Deciding: running; waiting", "% stolen", "Round trip"]
     return _markdown(head, (row for step in steps for row in rows(step)))
 
 

@@ -72,6 +72,10 @@ class Window:
     def in_line(self, cause_or_group: str) -> float:
         return sum(usage.metric("gate_waiting", label=cause_or_group) for usage in self.routers)
 
+    def places(self, group: str) -> float:
+        """Each router's mean limit while it had a line for that group, added up."""
+        return sum(usage.metric("gate_places", label=group) for usage in self.routers)
+
     def cores(self, *roles: str) -> float:
         """With no roles, those of every thread."""
         return self.total(lambda usage: sum(thread.running for thread in usage.threads if not roles or thread.role in roles))
@@ -96,7 +100,8 @@ class Step(Window):
         began = run.whole["started_unix_ms"] / 1000 + first
         ended = began + self.report["seconds"]
         super().__init__(machines, network, began + 1, ended)
-        events = (event for machine in machines for event in machine.events if began <= event["began"] < ended)
+        events = [event for machine in machines for event in machine.events if began <= event["began"] < ended]
+        self.gaps_ms = [(event["ended"] - event["began"]) * 1000 for event in events if event["name"].startswith("gap/")]
         self.faults = [event["name"].removeprefix("fault/") for event in events if event["name"].startswith("fault/")]
         # A run may leave some routers idle.
         self.routers = [usage for usage in self.routers if usage.machine.host in run.parts]

@@ -122,6 +122,13 @@ func (t team) post(ctx context.Context, step, text string) error {
 	return err
 }
 
+// take removes a notice, and says whether it was there.
+func (t team) take(ctx context.Context, step, text string) bool {
+	result, err := t.notices.DeleteOne(ctx, bson.M{"step": step, "text": text})
+	must("look for a notice", err)
+	return result.DeletedCount == 1
+}
+
 func (t team) waitFor(ctx context.Context, step string, count int) ([]notice, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
