@@ -39,3 +39,14 @@ def test_generators_share_one_job_and_their_reports_add_up(uri, db, job, tmp_pat
     assert whole["txn_max_ms"] == max(part["txn_max_ms"] for part in parts)
     assert db.list_collection_names() == []
     assert subprocess.run([job, "merge", *files[1:]], capture_output=True).returncode == 1
+
+
+def test_collections_made_in_advance_serve_one_run_of_their_schema(uri, db, job):
+    def status(*flags):
+        argv = [job, "--uri", uri, "--database", db.name, "--docs=1000", "--rate=300", "--seconds=1", "--keep", *flags]
+        return subprocess.run(argv, capture_output=True).returncode
+
+    assert status("--create-only") == 0
+    assert db.shipments.count_documents({}) == 0
+    assert [status("--wide"), status(), status()] == [1, 0, 1]
+    assert db.shipments.count_documents({}) > 0

@@ -2,7 +2,7 @@
 
 *2027-01-10 · speed · current*
 
-**Problem.** [At full size](../measurements/where-the-time-goes.md) the network fills with packets, and not with bytes. On [the slice](../measurements/slice-baseline.md), a write and its read took 20.4 packets
+**Problem.** [At full size](../measurements/first-two-runs-at-full-size.md) the network fills with packets, and not with bytes. On [the slice](../measurements/slice-baseline.md), a write and its read took 20.4 packets
 between routers and nodes, and 3.5 between members. Nearly every request had its own, and so had its reply.
 
 | For a write and its read | Requests | Who waits for it |

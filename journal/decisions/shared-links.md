@@ -5,7 +5,7 @@
 [A later page](what-a-request-costs-a-router.md#when-a-link-holds) asks for more company before a link holds.
 
 **Problem.** At full size nearly every request and reply had a packet to itself: 3,600 connections carried about 170 requests a second each, and the network's round trip grew fivefold with the load.
-[It is packets that fill it](../measurements/where-the-time-goes.md), and not bytes. This page replaces what [threads.md](threads.md) says of each thread's own sockets.
+[It is packets that fill it](../measurements/first-two-runs-at-full-size.md), and not bytes. This page replaces what [threads.md](threads.md) says of each thread's own sockets.
 
 **Method.** The slice's `router` part: one router of three threads at 3,500 writes a second, against sixty groups, on a quiet machine of 32 AMD EPYC cores, with `make quick`'s build.
 Variants took turns inside a running cluster, for 2 s each, in three clusters. Cells list all three. The measured round trips were 1.3 to 1.6 and 3.3 to 3.9 ms. No run had a failure or a wrong answer.

@@ -2,7 +2,7 @@
 
 *2027-01-10 · replication · current*
 
-**Problem.** [At full size](../measurements/where-the-time-goes.md), a fifth of the machines lost over 40% of their time to their hosts, and had round trips of 9 to 24 ms where the best had 3. One hub on such a machine held the whole cluster under a third of the peak.
+**Problem.** [At full size](../measurements/first-two-runs-at-full-size.md), a fifth of the machines lost over 40% of their time to their hosts, and had round trips of 9 to 24 ms where the best had 3. One hub on such a machine held the whole cluster under a third of the peak.
 [The rule for slow members](grey-failures.md#slow-members) counts only echoes of over 50 ms, and excuses a busy primary altogether, so that hub stayed. So did a primary with 20 ms added to its packets.
 
 **Chosen** (`replica/src/delays.rs`). A path's *delay* is its usual echo over the last 15 heartbeats, less the least that it has ever shown. A primary whose paths all have some asks its secondaries for their delay to each other.
@@ -38,7 +38,7 @@ The last column gave all three members the same machine's times, so each of its 
 | **Twice, and 5 ms** | 7.7% | 2.6; 19 | 0.30; 0.17 | 0.01 |
 | Twice, and 8 ms | 11.5% | 3.0; 23 | 0.18; 0.10 | 0.01 |
 
-So on hosts that crowded, sixty groups would see a handover every two seconds. What those cost at the peak has not been measured.
+So on hosts that crowded, sixty groups would see a handover every two seconds. [They did](../measurements/where-the-time-goes.md#the-other-answers).
 
 ## What it gains
 
@@ -54,7 +54,20 @@ The simulator's are from `sim/src/slow_machine.rs`, and the processes' from `ben
 
 The primary left after three or four seconds each time. In the simulator, the earlier runs had more clients and longer samples. With processes they were of a release build, and the later ones of a development build; the first of those lacked the varying check-in.
 **The last cell is 1.53 times the usual, and shows only that the primary left:** builds were sharing those cores by then. Under the same load, the delay gave 196, 307 and 145.
-A machine that runs for 10 ms in every 100 was already left, and gave 18, 192 and 19 both ways. None of this has been run on sixty machines.
+A machine that runs for 10 ms in every 100 was already left, and gave 18, 192 and 19 both ways.
+
+## A busy primary does not wait
+
+At first it left as it does on SIGTERM, after drains of 0.25, 0.5, 1 and 2 s in which it took no new transaction. [At full size](../measurements/where-the-time-goes.md) some transaction usually outlasted them all, and 38 of 39 such handovers at the peak took over 4 s.
+Killing a hub's primary there cost 0.48 s. So it now goes at the end of the first drain that has turned away 400 requests, and whatever is still open is aborted and rerun (`node/src/departure.rs`). A quiet group still waits, and so does any other kind of leaving.
+
+| Option | The longest wait to begin a transaction | Verdict |
+|---|--:|---|
+| All four drains | 2.3 s | It aborts the same transaction in the end |
+| **Go after a drain that holds up many** | 0.33 s | Chosen |
+| Call it off, as a handover for balance is | not built | A busy hub would never leave, which is the problem above |
+
+Those are from the simulator, with 200 clients and one transaction that stays open. **This has not been run at full size,** and it does nothing about a full hub's flapping.
 
 ## What failed
 

@@ -57,7 +57,7 @@ and nothing has been staged since in the entries that it passed or the documents
 | At 4 ms and 830, side by side | 386, 398, 419 | 387, 399, 412 | |
 | Likewise | 394, 325 | | 381, 302 |
 
-So 10 gains little, and 30 about 7% with no cost that showed. The default is 10, since 30 has not been tried on ordinary groups' latency, or at full size.
+So 10 gains little, and 30 about 7% with no cost that showed. The default is 10, since 30 has not been tried on ordinary groups' latency. [At full size](../measurements/where-the-time-goes.md#the-other-answers) it gained nothing that showed.
 
 ## Together
 

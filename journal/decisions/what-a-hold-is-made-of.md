@@ -89,7 +89,7 @@ with no fewer reruns. So it was removed with the rest. **Most reruns under a bac
 
 ## The collapse at full size was a cap
 
-[There](../measurements/where-the-time-goes.md) the item kept up with 19 moves a second and fell behind at 95, with "a round trip of 4.9 ms". But that was the median of all machines.
+[There](../measurements/first-two-runs-at-full-size.md) the item kept up with 19 moves a second and fell behind at 95, with "a round trip of 4.9 ms". But that was the median of all machines.
 One generator has all of an item's moves, and [its machine](../measurements/performance/35824320-at-full-size.txt) had a round trip of **29 ms** in that run, with 43% of its time stolen.
 
 | Simulated round trip | 1 ms | 16 ms | 5 ms, and 2% of messages up to twelve round trips late | 16 ms, likewise |

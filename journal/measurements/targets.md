@@ -10,8 +10,8 @@ A row marked † was not measured again, and is from [an earlier comparison of r
 
 | | Target | Now | Before |
 |---|--:|--:|--:|
-| Writes a second on 60 groups, through a stock driver | 70,000 | not run | [67,000 at best, falling behind](where-the-time-goes.md) |
-| A move's p99 there | 25 ms | not run | 696 ms at half the peak, with round trips of 2.4 ms and more |
+| Writes a second on 60 groups, through a stock driver | 70,000 | [49,000 for ten minutes; 64,600 over two when offered 70,000](where-the-time-goes.md) (03e05727) | [67,000 for 16 s, falling behind](first-two-runs-at-full-size.md) |
+| A move's p99 there | 25 ms | 33 s over those ten minutes; 191 ms at a tenth of the peak, with round trips of 2.5 ms | 696 ms at half the peak, with round trips of 2.4 ms and more |
 | [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms‡ | 12; 17 | 16.5 to 16.9; 23 to 25 | 16.2 to 17.2; 24 to 46 |
 | The same with a hub‡ | | 21 to 22; 45 to 86 | 22 to 26; 45 to 420 |
 | The busiest item's capacity there, moves a second | 450 | about 200 | 176 to 197 |

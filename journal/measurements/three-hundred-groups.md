@@ -15,7 +15,7 @@ At 300 groups, each of these was to stay within 1.25 times its figure at 60. **M
 
 **Pings are all of the idle cost,** and most of the growth under load. Every thread pings every primary four times a second, and each failure's detection is timed by that. One thread could ping for a shared connection, which would save two thirds; that is not built.
 
-**The simulator has no packets.** Ten times the traffic, through ten times the routers, makes each link a fifth as busy. [At full size](where-the-time-goes.md), links that were a quarter as busy took 21 of routers' packets for each write, against 13.
+**The simulator has no packets.** Ten times the traffic, through ten times the routers, makes each link a fifth as busy. [At full size](first-two-runs-at-full-size.md), links that were a quarter as busy took 21 of routers' packets for each write, against 13.
 So we expect about 1.7 times. That is an extrapolation, and it leaves out the packets between members.
 
 A second busy second was planned, and at 300 groups it passed the simulator's limit of five million events.

@@ -2,23 +2,13 @@
 
 *2027-01-10 · performance · record*
 
-**Neither 35824320 nor b746c952 holds the peak on sixty groups, and on these machines both miss the p99 of 25 ms at every rate.** The gate, shared links and riders came between them, and overload no longer feeds itself.
-The newer build did at best 67,000 of 70,000 writes a second, with 8,500 of 10,500 moves. It held half the peak on all forty routers. What binds first is now **one hub whose primary is on a slow machine**, and then the hubs' deciding threads.
-No answer was wrong, and all twenty audits were clean.
+**03e05727 does not hold the peak on sixty groups, and on these machines it misses the p99 of 25 ms at every rate.** It made 49,000 writes a second for ten minutes with no failure, but a move's p99 was 33 s.
+Offered 70,000 for two minutes, it did 64,600. Faults at 49,000 cost about a second or less. No answer was wrong, and all nine audits were clean.
+
+What binds first is that **a primary that left a slow machine stalled its group for 4.5 s,** which is [since changed](../decisions/slow-machines.md#a-busy-primary-does-not-wait) and not run again. Then come the work that a backlog makes, routers on slow machines, and the hubs' deciding threads.
+[The first two runs](first-two-runs-at-full-size.md) have their own page.
 
 ## The questions
-
-One machine cannot answer these, since a packet on loopback is nearly free, has no jitter, and meets no machine that is slower than another.
-
-The first run asked what rate 35824320 holds, whether packets or bytes fill the network, and what denser links are worth. The second asked:
-
-1. Does b746c952 hold 70,000 writes and 70,000 reads a second with even items, and what binds first?
-2. Does the gate limit work while capacity is idle, where a round trip's p99 is ten times its median?
-3. What do holds of 0, 50 and 100% of a round trip buy?
-4. How many moves a second does the busiest item pass?
-5. Which machines should the ten-minute run have?
-
-The third run, of 03e05727, asks:
 
 1. What rate do sixty groups hold for ten minutes, on data of four times the cache, and what is a move's p99 beside that at a tenth of the peak?
 2. Do primaries leave slow machines by themselves, and do they flap?
@@ -28,102 +18,118 @@ The third run, of 03e05727, asks:
 
 ## Method
 
-Sixty virtual machines held 183 nodes, with `cache_mib=512`, and each router had a machine that it shared with the Go job. These are release builds, with the usual schema, 500,000 documents and no TLS. The data fits the cache, so only the machines and the rate are at full size.
+Sixty virtual machines held 183 nodes. The hubs' nine had eight cores, and the rest five. Thirty more, of eight cores, each held a router and the Go job. They were the best 90 of 114, by round trips and time stolen under packets.
+It is a release build with no TLS. **Every figure is from one run.** The whole took 288 core-hours.
 
-| | Nodes' machines | Routers' machines | Chosen by | Idle round trip; sync |
-|---|---|---|---|---|
-| Before: 35824320 | 60 of four cores | 20 of eight | Time stolen while every core spun: 80 of 88 | 2.05; 0.12 ms |
-| After: b746c952 | 60 of six cores | 20 of eight, and 20 of five | Round trips and time stolen under packets: 100 of 115. The hubs' members had the best | 2.4; 0.28 ms |
+**The network is tunnels in user space, on crowded hosts, and is much slower than a real one.** Idle, a round trip took 2.3 ms with a p99 of 8.8, and a sync 0.13 ms. Processors differed 2.7-fold.
+Under load the hosts stole a seventh of the time, and nearly half of some machines'. So compare counts, and times only beside their round trips.
 
-**The network is tunnels in user space, on crowded hosts, and is much slower than a real one.** Processors differed threefold, and a machine lost up to 70% of its time. So compare counts, and times only beside their round trips.
-[`benchmarks/full_size`](../../benchmarks/README.md#at-full-size) made the figures. Its whole output has every run, [before](performance/35824320-at-full-size.txt) and [after](performance/b746c952-at-full-size.txt).
+Two clusters were formed in turn, in 34 and 30 s:
 
-**The limits.** With a round trip R and a sync s, the median move must wait for 10R + 3s in turn, an update for 4R + 2s, and a read for R.
-The limit on the rate is all the cores over the least that a write and its read could cost: 73 µs of system calls and storage in large batches, 3.8 packets at 28 to 31 µs, and what the job itself spent. It leaves out queries and the hubs.
+| Runs | `cache_mib` | Documents | Other settings |
+|---|--:|--:|---|
+| `tenth`, `probe`, `long` | 64 | 5,000,000, or 275 MB a group; 500,000 in `tenth` | `log_retention_mib=1024` |
+| `faults`, `burst`, `peak`, `wide`, `busiest`, `more` | 512 | 500,000 | `log_retention_mib=512`; `turn_gap_percent=30` for half of the groups, and for two hubs of three |
+
+The kernel's cache could hold every file, so the disks were hardly tried. Items were equally busy, except in `tenth` and `busiest`.
+[`benchmarks/full_size`](../../benchmarks/README.md#at-full-size) made [the whole output](performance/03e05727-at-full-size.txt). Handovers' lengths are from the nodes' logs, and profiles from `perf`.
+
+**The limits.** With a round trip R and a sync s, the median move must wait for 10R + 3s in turn.
+The limit on the rate is all 567 cores over the least that a write and its read could cost: 73 µs of system calls and storage, 3.8 packets at 36 µs, and what the job itself spent. It leaves out queries and the hubs.
+
+## Each target, beside what was measured
+
+Times in brackets are the bare round trip's p50 and p99 meanwhile.
+
+| Case | Target | Measured | |
+|---|---|---|---|
+| Ten minutes at 70,000, on four times the cache | No failure and no backlog | Not tried, since a probe fell behind from 59,500. At 49,000 nothing failed, but the backlog reached 321,000 operations, and lasted four minutes | Missed |
+| ↳ a move's p99 | Twice that at a tenth | 33 s (3.9; 32 ms), and 1.3 to 74 s by the minute. At a tenth of the peak, on as much data, it was 274 ms (2.7; 26) | Missed |
+| ↳ at a tenth | No slower than 6f5f76c9 | p50 54 and p99 191 ms (2.5; 22). That build was not run here. On other machines it gave 34 and 98 (1.9; 9) | Not shown |
+| The busiest item at 189 moves a second, for two minutes | The same; or its capacity, with no harm to others | Steps of 10 to 12 s. It kept up with 40 a second (2.8; 32), passed 54 of 79 (3.4; 46), and 28 of 132 (4.3; 45). Other moves' p99 was then 4.3 s, and 0.4 to 1.2 s in that cluster's steps with even items | Missed |
+| `--wide`, for two minutes | The same | It kept up with 34,300 for 12 s, with a p99 of 680 ms (3.7; 33), and fell behind at 49,000 (5.3; 36) | Missed |
+| A hub's primary is killed | Writes resume in 1 s | 0.48 s (3.4; 21) | Met at 49,000 |
+| One is paused for 10 s | 1 s | 0.71 s (3.5; 29) | Met at 49,000 |
+| A zone is cut off and loses power, for 16 s | 3 s | 1.2 s, in the slowest of sixty groups (3.9; 34) | Met at 49,000 |
+| ↳ after each | On target in 30 s; nothing lost | Nothing failed or was lost, and the backlog stayed under a quarter of a second's operations. A move's p99 was 477, 602 and 983 ms over the next 30, 30 and 50 s, and 438 before. The median was last half again as slow after 2, 0 and 40 s | Nothing lost; never on target |
+| Twice the peak for 10 s | Drains in 10 s more, with no errors | Twice 49,000 (7.9; 49) gave no errors. The backlog of 189,000 fell to 22,000 in 16 s, and grew again when a hub handed over | Missed |
+| The rate is raised by steps | 140,000, or what binds | Offered 105,000 for 10 s, it did 90,500, with 11,900 of 15,800 moves (6.1; 47). The hubs' deciding threads were full | Named below |
 
 ## The table
 
-Each column is the last 14 to 22 s of **one run**. The peak has even items, and the tenth has the busiest item at its true share. In the last column, the eight slowest machines had been emptied of primaries by hand.
+| | A tenth, 16 s | 49,000, ten minutes | The peak, two minutes | 105,000, for 10 s |
+| --- | --: | --: | --: | --: |
+| Routers that had kept up at the end, of 30 | 30 | 30 | 7 | 0 |
+| **Requests: times in ms, as p50; p99** | | | | |
+| Writes a second | 7,007 | 49,006 | 64,582 | 90,503 |
+| ↳ their limit | 301,000 | 602,000 | 675,000 | 780,000 |
+| Moves a second: offered; done | 1,051; 1,050 | 7,349; 7,348 | 10,480; 9,152 | 15,821; 11,890 |
+| Bare round trip | 2.5; 22 | 3.9; 32 | 5.6; 36 | 6.1; 47 |
+| Move | 54; 191 | 119; 33,423 | 7,340; failed | 5,112; failed |
+| ↳ its limit at that round trip | 25 | 39 | 57 | 62 |
+| ↳ at the median router | 51; 152 | 113; 10,093 | 12,583; failed | 5,865; 12,845 |
+| ↳ waiting for one of the job's clients | 0.22; 4.2 | 0.26; 22,282 | 2.9; 41,157 | 279; 11,534 |
+| ↳ its first statements, with the gate | 7.8; 42 | 18; 6,652 | 362; 9,765 | 1,155; 8,847 |
+| ↳ the stock's statements | 8.1; 60 | 20; 1,778 | 116; 5,439 | 153; 2,195 |
+| ↳ its commit | 25; 99 | 46; 389 | 74; 393 | 69; 247 |
+| Update | 17; 64 | 36; 22,413 | 199; failed | 144; failed |
+| Read by key | 8.4; 50 | 18; 22,020 | 104; failed | 82; failed |
+| Operations in the whole run that failed or never started | 0 | 0 | 1,000,319 | 146,553 |
+| **For each write** | | | | |
+| Packets: routers'; between members | 38; 12 | 21; 2.9 | 22; 2.4 | 17; 1.7 |
+| Requests; log entries; syncs | 12; 3.5; 7.5 | 13; 0.81; 1.6 | 17; 0.56; 1.0 | 14; 0.37; 0.68 |
+| µs of CPU: Waybill; the tunnel; the job | 4,041; 7,001; 1,674 | 1,752; 1,886; 731 | 1,548; 1,509; 629 | 1,271; 1,095; 516 |
+| **Machines, in % of their cores: nodes'; routers'** | | | | |
+| Stolen by the host | 15; 13 | 14; 13 | 15; 13 | 14; 11 |
+| Idle | 63; 72 | 45; 44 | 38; 37 | 36; 34 |
+| **Threads, in % of a core: running; waiting for one** | | | | |
+| A hub's deciding thread | 25; 2 | 52; 9 | 66; 8 | 87; 9 |
+| ↳ its link thread and workers | 0; 0 | 51; 26 | 56; 43 | 86; 80 |
+| Another primary's deciding thread | 20; 3 | 37; 14 | 46; 20 | 45; 27 |
+| A router's thread | 23; 2 | 38; 18 | 27; 27 | 27; 37 |
+| **Waiting** | | | | |
+| Requests that wait in primaries | 1.7 | 3,142 | 17,328 | 20,302 |
+| In the gate's lines: for the router; the network; a group | 0; 0; 0 | 462; 10; 4,819 | 729; 0; 46,993 | 2,034; 0; 67,507 |
+| A second: lock waits; wounds; reruns | 65; 0.29; 1 | 8,217; 647; 770 | 30,357; 2,825; 4,569 | 40,168; 1,937; 3,256 |
+| Changes of primary | 15 | 297 | 31 | 1 |
 
-| | A tenth, before | A tenth, after | The peak, before | The peak, after | After, with 20 routers |
-| --- | --: | --: | --: | --: | --: |
-| Routers: all; that kept up | 20; 20 | 40; 40 | 20; 10 | 40; 9 | 20; 11 |
-| **Requests: times in ms, as p50; p99** | | | | | |
-| Writes a second, of 7,000 or 70,000 | 7,001 | 7,002 | 65,844 | 66,972 | 59,729 |
-| ↳ their limit | 228,000 | 365,000 | 566,000 | 627,000 | 816,000 |
-| Moves a second, of 1,050 or 10,500 | 1,039 | 1,055 | 8,842 | 8,493 | 8,913 |
-| Bare round trip | 2.6; 32 | 2.0; 38 | 8.1; 90 | 4.9; 52 | 5.6; 75 |
-| Move | 55; 356 | 63; 346 | 545; failed | 1,737; 16,122 | 358; failed |
-| ↳ its limit at that round trip | 26 | 21 | 81 | 50 | 57 |
-| ↳ at the median router | 50; 247 | 57; 299 | 479; 2,261 | 1,704; 5,997 | 198; 1,851 |
-| ↳ its first statements, with the gate | 8.3; 73 | 7.3; 68 | 52; 9,175 | 1,196; 8,520 | 48; 4,489 |
-| ↳ the stock's statements | 8.0; 105 | 7.0; 103 | 169; 5,538 | 55; 1,012 | 35; 836 |
-| ↳ its commit | 26; 169 | 34; 207 | 118; 655 | 78; 309 | 64; 326 |
-| Update | 16; 113 | 16; 111 | 95; failed | 48; 5,669 | 64; failed |
-| Read by key | 8.4; 83 | 7.5; 94 | 54; failed | 26; 4,555 | 38; failed |
-| Operations that failed or never started | 0 | 0 | 51,205 | 11,692 | 170,317 |
-| **For each write** | | | | | |
-| Packets: routers'; between members | 35; 24 | 39; 12 | 19; 2.8 | 16; 2.2 | 13; 3.2 |
-| Requests; log entries; syncs | 12; 5.1; 12 | 12; 3.6; 7.5 | 15; 0.65; 1.2 | 12; 0.56; 0.95 | 13; 0.75; 1.3 |
-| µs of CPU: Waybill; the tunnel; the job | 3,883; 6,883; 1,565 | 3,838; 7,363; 1,520 | 1,250; 1,140; 515 | 1,317; 1,499; 809 | 1,241; 1,240; 579 |
-| **Machines, in % of their cores: nodes'; routers'** | | | | | |
-| Stolen by the host | 17; 17 | 19; 10 | 16; 25 | 23; 14 | 23; 25 |
-| Idle | 53; 62 | 58; 75 | 34; 24 | 36; 33 | 39; 27 |
-| **Threads, in % of a core: running; waiting for one** | | | | | |
-| A hub's deciding thread | 29; 6 | 26; 3 | 77; 21 | 65; 18 | 65; 17 |
-| ↳ its link thread and workers | 0; 0 | 0; 0 | 50; 106 | 53; 65 | 56; 53 |
-| Another primary's deciding thread | 18; 7 | 18; 3 | 48; 18 | 48; 15 | 44; 14 |
-| A router's thread | 27; 4 | 18; 2 | 49; 29 | 32; 29 | 44; 27 |
-| **Waiting** | | | | | |
-| Requests that wait in primaries | 2.5 | 2.2 | 11,580 | 2,080 | 856 |
-| In the gate's lines: for the router; the network; a group | | 0; 0; 0 | | 1,009; 1,314; 38,178 | 29,303; 10,691; 11,938 |
-| A second: lock waits; wounds; reruns | 77; 0.65; 0.95 | 94; 1.6; 4 | 28,307; 926; 1,741 | 15,278; 267; 538 | 11,331; 210; 310 |
+"Failed" means that over 1% of those operations failed, or had not started 5 s after the end. A hub's thread is the member that led for most of the column, so the middle two understate it.
 
-"Failed" means that over 1% of those operations failed, or had not started 5 s after the end. The last column's failures were on the eight routers that lost over a quarter of their time.
+## What binds, and stands between us and the hardware's limit
 
-## What stands between us and twice the hardware's limit
+Within a factor of two, these machines would do over 300,000 writes a second, and a move at the peak would take 110 ms. In order:
 
-Within a factor of two, these machines would do over 300,000 writes a second, and a move at the peak would take 100 ms. In order:
-
-1. **Slow machines.** Under load a fifth of the nodes' machines lost over 40% of their time, and had round trips of 9 to 24 ms where the best had 3. Which ones changed within minutes, so choosing well at the start did not last.
-   Their primaries kept the lead, since only echoes of over 50 ms counted. In seven of the nine loaded runs, a hub's machine lost a third or more, and nearly all of the gate's line was for that group: 37,057 of 38,178 in the table.
-   One such hub could not carry 21,000 writes a second. When it was killed, the median move fell from 680 ms to 130. [Primaries now leave such machines](../decisions/slow-machines.md); that has not been run at full size.
-2. **The hubs' deciding threads.** With all three on good machines and forty routers, they ran 75 to 81% of the time and waited for the rest, at 3,400 to 3,800 statements a second. Four times the rate cannot pass through them.
-   They run 26% at a tenth of the peak and 55 to 60% at half, so much of the cost is for each turn. The profile is flat: the kernel 14 to 19%, the allocator 13, RocksDB 10 to 12, and copying and comparing 10.
-   What grows with the queue is about 7%, led by `review_waiters` and `Transactions::overlapping`.
-3. **Packets.** The tunnel costs more than Waybill does. A machine's round trip doubles at about 12,000 packets a second each way, which leaves seven of routers' packets for each write, and they send 13 to 16.
-4. **Routers on slow machines.** One that loses a quarter of its time cannot do 3,500 writes a second. Each generator has only its own router, so that one decides the p99; a driver that knew them all could avoid it. Their threads are 41% in the kernel.
-5. **The busiest item passes 14 to 23 moves a second,** of 189. It kept up with 20, and fell behind at 47. A hub was slow in both runs, so that is a floor. The older build's collapsed at 95, [where its own router's round trip was 29 ms](../decisions/what-a-hold-is-made-of.md#the-collapse-at-full-size-was-a-cap).
-6. **Rounds that wait for the slowest of several groups.** At a tenth of the peak a move takes three times its limit, and over half of it is the commit, since one round trip in a hundred takes 38 ms.
-7. **A claim doubles a write,** at every load: 8 to 16 ms, and 21 to 44. A read by key takes as long as a replicated write.
-
-Disks do not matter here, with log writes of 1 to 1.6 ms. Nor does loss: about 0.05% of packets were sent again.
+1. **Handovers that stall.** A primary that left for a quicker machine drained as it does on SIGTERM: it turned new transactions away for 3.75 s of 4.5, and then aborted whatever was open. Under load, something usually was.
+   The handover took over 4 s in none of 6 at a tenth of the peak, 82 of 134 in the ten minutes, and 38 of 39 at the peak. Killing a hub's primary cost a ninth of that.
+   One hub handed over twice in the peak's first 24 s, and the backlog then went from 56,000 to 720,000 in 15 s. Its handovers also came with the long run's worst minute, and with the burst's relapse.
+   We take them for the trigger, but no run had them switched off, and we did not trace which transactions stayed open.
+2. **A backlog at a hub makes more work.** That one lasted to the end, though the hub did not hand over again for 90 s. A write then took 17 requests in place of 12, and there were 4,600 reruns a second, where a quiet 49,000 had under 200.
+   The gate gave that hub 3,000 places in all, and 6,900 requests waited inside it. So do not expect the mended handover alone to hold the peak.
+3. **Routers on slow machines.** In the probe, 26 of 30 kept up with the peak for 15 s, and the cluster did 69,400. In the ten minutes, one lost about 40% of its time for over three, and had 203,000 of the backlog.
+   Each generator has only its own router, so that one decided the p99. Without it the tail is still seconds: the median router's p99 was 10 s.
+4. **The hubs' deciding threads** ran 87% of the time and waited for 9%, at about 4,700 statements a second. The best steps made 11,400 and 11,900 moves a second, which is under 80,000 writes in their true mix.
+   The three profiles agree, and are flat: RocksDB 20 to 22%, the allocator 9 to 10, copying and comparing 9 to 10, and the kernel 9 to 10. What grows with the queue is 6 to 7%, led by `Transactions::overlapping`.
+5. **The busiest item** passes 28 to 54 moves a second at these round trips, of 189.
+6. **Packets.** The tunnel costs as much as Waybill does, and a router's profile is 45% kernel. Routers sent 17 to 22 packets for each write, more than the 13 to 16 of the second run, and used over four threads at the peak where they had used three.
+7. **Rounds that wait for the slowest of several groups.** Even at a tenth of the peak a move takes twice its limit, and half of it is the commit.
 
 ## The other answers
 
-**The gate is quiet on a sound path, and settles under a slow machine's capacity.** Nothing waited at a tenth of the peak, and routers that lost under a fifth of their time had next to no line of their own.
-But a hub that lost two thirds of its time did 1,219 statements a second with 1,963 commands in line, and then 1,558 when more was offered. An ordinary group did 809 with a line, and then 1,518.
-We take it that longer queues make larger batches there, and that stolen time is no queue that a limit could drain. The waits were also uneven: behind one full hub, sound routers' median moves ran from 0.65 to 5 s.
-No metric gives a lane's limit, and the gate cannot be switched off, so this is inference.
+**Primaries do leave slow machines, and often.** In the ten minutes, the nodes' machines spent 7% of their time with over 40% stolen, and primaries only 2% of theirs. There was a change of primary every two seconds, as [the replay](../decisions/slow-machines.md#the-margin) had foretold.
+**A full hub flaps.** One changed its primary six times in 70 s, and five of those were for a quicker machine. Its own packets probably slow whichever machine it leads from. It then stayed for 92 s.
 
-**Holds save a tenth of the packets, and the second half of a round trip saves little.** With forty routers, 0, 50 and 100% took 20.3, 18.3 and 18.0 packets a write at the peak, and a second run at 100% took 16.5. At half the peak they took 26.7, 25.7 and 25.7.
-Slow machines decided the throughput each time. The setting goes no higher.
+**`turn_gap_percent=30` gained nothing that showed.** It cannot be changed live, so half of the second cluster began with it. At 49,000, those ordinary primaries' threads ran 38.5% of the time, and the others' 40.3%.
+With 10 everywhere, the same halves of the first cluster had run 47.6 and 51.0%. The default stays.
 
-**It is packets, and not bytes.** In the first run every machine sent plain datagrams while the cluster was idle. At 6,000, 12,000, 25,000 and 50,000 a second the median round trip was 2.6, 4.0, 9.8 and 23 ms.
-The same 20 MB a second left it at 2.1 ms in 500 packets, and made it 10 in 25,000. In that run, one thread in each router halved the packets of three, but was full.
+**The small cache costs.** Those same figures are a quarter higher with 64 MiB and ten times the documents. Requests waited for the store 2,800 times a second, which grew with the data.
 
-**Faults,** at 21,000 writes a second, caused no failure. At the median router, the slowest update took 1.0 s around a hub's killed primary, 1.4 s around a paused one, and 3.4 s around a zone's loss of power.
-It had taken 2.3 s with no fault, so those are only bounds. Moves were still slow when the run ended, 13 s after the zone had returned.
+**The gate no longer blames the network,** for which ten commands at most were in line on average, against thousands in the second run. Nothing waited at a tenth of the peak.
 
-**More cores do little for a node.** With six in place of four, a hub's thread still waited 17% of the time on a machine that was 40% idle, and 13% at a niceness of -15. Routers' threads waited 1.3 cores' worth on five cores, and 0.55 on eight.
-So the last run should have five cores for nodes, and about thirty routers of eight, with spares.
+**`--wide` takes 16 to 19 requests for a write,** against 12. When it fell behind, the longest line was for a primary on a machine that had lost 46% of its time.
 
 ## What went wrong, and wrong guesses
 
-- **We expected the hubs to want cores.** We also expected that choosing by packets would find the crowded hosts. It does find them, but stolen time moves: one hub's machine lost 1% in one run and 50% in a later one.
-- **Hashed `shardCollection` of an empty collection slows as a cluster ages.** The job's loading took 5 s at first, and 45 after twelve minutes. A profile shows each empty range's move carrying its donor's sessions.
-- **The second run's control is spoilt.** Nodes' machines began it while the routers' were still forming the cluster. Its idle round trip may be a little high.
-- **Not tried:** `--wide`, the burst, data beyond the cache, and any rate above the peak.
-- In the first run the job ran out of ports, which caused some of its failures. `--clients 140000` avoids that.
-
-[The slice](../decisions/the-slice.md) shows little of this. It delays every packet alike, has no jitter and no slow machine, and only one hub. Its counts are close.
+- **We expected leaving slow machines to be a pure gain.** It had been measured at 600 writes a second, where a drain ends at once.
+- **The probe's steps were too short to choose a rate.** It nearly held 70,000 for 15 s, and a later run did not hold 59,500 for 50. The two minutes at the peak began well, too.
+- **The balancer moved 49 ranges during the ten minutes,** about half of them just after the loading. Their cost was not measured apart.
+- **Not tried:** anything above 105,000, faults at the peak, two whole minutes of the busiest item or of `--wide`, and data beyond the machines' memory.
