@@ -1,8 +1,10 @@
 """The short runs of docs/performance.md, one line each, with the CPU that each role spent on a write.
 
     python3 -m benchmarks.headline target/release/waybill five-flat one-512,router_threads=2
+    target/benchmarks/venv/bin/python -m benchmarks.headline mongodb one-128 one-512 hot
 
-Every case starts a cluster of its own. Settings may follow its name, after commas. Those that hold processes apart need root.
+Every case starts a cluster of its own, which for MongoDB is always one unsharded replica set.
+Settings may follow a case's name, after commas. Those that hold processes apart need root.
 """
 
 import argparse
@@ -12,6 +14,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from typing import Any
 
 from benchmarks.round_trips import HOLD_S, ZONE_HOLD_S, one_millisecond_apart
 from benchmarks.storage import KINDS, sample
@@ -64,18 +67,30 @@ def describe(report: dict, samples: list[dict]) -> str:
     )
 
 
+def cluster_of(args: argparse.Namespace, groups: int, settings: list[str]) -> Any:
+    if args.waybill == "mongodb":
+        # Only this needs pymongo.
+        from benchmarks.mongodb import ReplicaSet
+
+        return ReplicaSet(args.port)
+    cluster = Cluster(args.port, groups, settings=dict(setting.split("=") for setting in settings))
+    cluster.binary = args.waybill
+    return cluster
+
+
 def run(case: str, args: argparse.Namespace) -> str:
     name, *extra = case.split(",")
     groups, settings, load = CASES[name]
     generator, *options = load.split()
     program = [args.driver] if generator == "driver" else [args.bench or args.waybill, "bench", "--json", "--quiet"]
-    cluster = Cluster(args.port, groups, settings=dict(setting.split("=") for setting in settings + extra))
-    cluster.binary = args.waybill
+    cluster = cluster_of(args, groups, settings + extra)
     hold_s = ROUTER_HOLDS_S.get(name)
     with cluster, one_millisecond_apart(cluster, True, hold_s) if hold_s else contextlib.nullcontext() as round_trips_ms:
         command = [*program, *options, "--uri", cluster.uri, "--seconds", args.seconds, "--keep"]
         report, samples = measure(command, [vars(process) for process in cluster.status()])
     line = describe(report, samples)
+    if report["wrong_answers"]:
+        line += f" {report['violations']['counts']}, audit {report['audit']['violations']['counts']}"
     if "--busiest" in options:
         line += " item {p50_ms:.1f}/{p99_ms:.1f}".format(**report["operations"]["move_of_busiest_item"])
     if round_trips_ms:
@@ -85,7 +100,7 @@ def run(case: str, args: argparse.Namespace) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("waybill")
+    parser.add_argument("waybill", help="a binary, or the word mongodb")
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--driver", default="target/benchmarks/stock-driver")
     parser.add_argument("--bench", help="another build to generate the load, so that two servers get the same")
