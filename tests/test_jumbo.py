@@ -83,6 +83,22 @@ def test_a_large_value_is_named_everywhere_until_it_has_shrunk(cluster, client):
     eventually(lambda: not jumbos(client, "large"), "the mark has gone")
 
 
+def test_refining_the_key_ends_the_mark_at_once_and_the_balancer_divides_the_value(client):
+    bookings, key = shard(client.freight.bookings, {"customer": 1}), {"customer": 1, "number": 1}
+    bookings.create_index(list(key.items()))
+    bookings.insert_many({"customer": max(0, number - 5000), "number": number, "notes": "x" * 1000} for number in range(6000))
+    eventually(lambda: [it["reasons"] for it in jumbos(client, "large")] == [["large", "uneven"]], "the balancer has given up")
+    client.admin.command("balancerStop")
+    try:
+        client.admin.command("refineCollectionShardKey", bookings.full_name, key=key)
+        assert "jumbo" not in client.admin.command("balancerStatus") and not marked_ranges(client)
+    finally:
+        client.admin.command("balancerStart")
+    keys = [{"customer": 0, "number": number} for number in range(0, 5000, 50)]
+    eventually(lambda: len(set(locate(bookings, keys))) == 3, "the customer is in every group")
+    eventually(lambda: client.config.chunks.count_documents({"min.customer": 0}) >= 4, "its ranges have been split")
+
+
 def test_a_busy_value_is_named_while_it_is_busy(client):
     stock = shard(client.freight.stock, {"site.name": 1})
     stock.insert_many({"site": {"name": name}, "crates": 0} for name in ["hub", *range(100)])

@@ -83,6 +83,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
 | [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
+| [A shard key is changed by a copy, with writes refused for the switch](changing-a-key-by-a-copy.md) | 2027-01-10 | current |
 | [A shorter manual](a-shorter-manual.md) | 2027-01-10 | current |
 | [A stream looks up its documents in batches](lookups-in-batches.md) | 2027-01-10 | current |
 | [An archive follows the ledgers](following-the-ledgers.md) | 2027-01-10 | current |
