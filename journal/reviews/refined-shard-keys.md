@@ -9,7 +9,7 @@ The build was `quick`, from before the listing was made faster in 57a3783e, unle
 
 | Find | Outcome |
 |---|---|
-| [A vouched disk brings an array back into the refined key](../../tests/bugs/lost-groups/vouched_disk_has_an_array_in_a_refined_key.py). After a split, a query by the whole key misses the document, `validate` passes, and the backup fails | Open when this check ended. Updating the document by `_id` mends it |
+| [A vouched disk brings an array back into the refined key](../../tests/bugs/lost-groups/vouched_disk_has_an_array_in_a_refined_key.py). After a split, a query by the whole key misses the document, `validate` passes, and the backup fails | Fixed after this check ended |
 | A `$merge` whose rows lack the new field stops matching, and inserted a twin. One that names the old key and `_id` in `on` fails with 51183 | The manual said that programs with the old key keep working, and now has the exception. It was not compared with MongoDB |
 | In a copy, a document that is deleted just before the rename can be deleted again just after it. It stays if the program dies there | The manual admitted only that it can reappear, and now says both |
 

@@ -246,10 +246,12 @@ impl AdminCommand<'_> {
         let mut found = Validation::default();
         // For each index, the documents that it should hold, and their keys.
         let mut expected = vec![(0, 0); specs.len()];
+        let mut keyless = 0;
         let mut pacer = self.operation.worker.pacer();
         while let Some((_, document)) = scan.next(self.operation).await? {
             let document = trusted(&document);
             found.documents += 1;
+            keyless += u64::from(route.shard_key().is_some_and(|key| key.shard_key(document).is_err()));
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
             }
@@ -266,6 +268,9 @@ impl AdminCommand<'_> {
             }
         }
 
+        if keyless > 0 {
+            found.errors.push(format!("documents with an array in their shard key: {keyless}"));
+        }
         found.keys.push((IndexSpec::primary().name().to_owned(), found.documents));
         // Only a disk that was vouched for can have brought such a key back. Its value is not shown, since the user may not read it.
         for index in route.spanning_indexes().iter().filter(|index| specs.contains(&index.spec)) {

@@ -10,7 +10,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, Pending};
-use crate::vouching::forgetting;
+use crate::vouching::{forgetting, ids};
 
 fn by_bin() -> RawDocumentBuf {
     rawdoc! { "site": 1, "bin": 1 }
@@ -301,4 +301,33 @@ fn a_vouched_group_or_catalog_that_has_forgotten_a_refinement_catches_up() {
         assert_eq!(write(&mut cluster, add_one(rawdoc! { "site": 1 }, true)).unwrap().modified, 40);
         assert_eq!((key_of(&mut cluster), cluster.counts()), (by_bin(), vec![1; 40]));
     }
+}
+
+#[test]
+fn no_range_leaves_a_vouched_group_while_it_has_an_array_in_the_refined_key() {
+    let mut cluster = indexed(Cluster::with_sites(), 40);
+    let set_bin = |cluster: &mut Cluster, bin: RawBson| {
+        write(cluster, update(rawdoc! { "_id": 35 }, rawdoc! { "$set": { "bin": bin } }, false, false)).unwrap();
+    };
+    let errors = |cluster: &mut Cluster| {
+        cluster.run(1, async |it| it.begin().await?.admin().validate(STOCK, false).await).unwrap().unwrap().errors
+    };
+    set_bin(&mut cluster, bson::rawbson!([35]));
+    forgetting(&mut cluster, GroupId(1), |cluster| {
+        set_bin(cluster, 35.into());
+        refine(cluster, by_bin()).unwrap();
+    });
+    cluster.pass(3000);
+
+    let range = RangeChoice::Bounds { min: bytes(rawdoc! { "site": 1, "bin": 30 }), max: None };
+    let moved = cluster.run(1, async move |it| it.begin().await?.ddl().move_range(STOCK, range, "g2").await);
+    assert_eq!(moved.unwrap_err().cause.code, Code::InvalidOptions);
+    assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 1, "bin": 35 }), [35]);
+    assert_eq!(errors(&mut cluster), ["documents with an array in their shard key: 1"]);
+
+    set_bin(&mut cluster, 35.into());
+    cluster.pass(3000);
+    give(&mut cluster, rawdoc! { "site": 1, "bin": 30 }, "g2");
+    assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 1, "bin": 35 }), [35]);
+    assert_eq!((errors(&mut cluster), cluster.counts()), (vec![], vec![0; 40]));
 }

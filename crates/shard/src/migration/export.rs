@@ -46,8 +46,6 @@ const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
-pub(super) const LISTING_PAUSE: Duration = Duration::from_millis(50);
-
 impl Migrations {
     pub(crate) fn offer_range(
         &mut self,
@@ -64,9 +62,7 @@ impl Migrations {
             (migration_attempt.collection, migration_attempt.of),
             env.now().instant,
         );
-        if collection.is_being_listed() {
-            return Err(Wait::Until(now + LISTING_PAUSE).into());
-        }
+        self.await_listing(env, &collection)?;
         let outbound = self
             .outbound
             .entry(name)

@@ -17,7 +17,6 @@ use crate::data::walk::{Limits, Walk, relist};
 use crate::env::Env;
 use crate::log::Log;
 use crate::migration::Migrations;
-use crate::migration::export::LISTING_PAUSE;
 use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 use crate::txn::escrow::Pool;
@@ -41,9 +40,7 @@ impl Migrations {
         let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
             return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
         };
-        if held.is_being_listed() {
-            return Err(Wait::Until(env.now().instant + LISTING_PAUSE).into());
-        }
+        self.await_listing(env, held)?;
         let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
         let one_in = (bytes_per_sample / mean_bytes).max(1);
         let (step_rows, busy) = (env.config().rows_per_turn as usize, env.is_busy());
