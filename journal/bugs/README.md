@@ -867,7 +867,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Removing a group of two zones discarded all history](sharding/bug-removing_a_group_of_two_zones_discards_all_history.md) | 2027-01-09 | fixed |
 | [Removing two groups discarded history that was held](sharding/bug-removing_two_groups_discards_history_that_is_held.md) | 2027-01-09 | fixed |
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
-| [A group that is receiving a range is called jumbo](sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md) | 2027-01-10 | open |
+| [A group that is receiving a range is called jumbo](sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md) | 2027-01-10 | fixed |
 | [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
 | [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
 | [An archive doubts the last writes of a removed group](sharding/bug-archive_doubts_the_last_writes_of_a_removed_group.md) | 2027-01-10 | fixed |

@@ -1,6 +1,6 @@
 # A group that is receiving a range is called jumbo
 
-*2027-01-10 · sharding · open*
+*2027-01-10 · sharding · fixed*
 
 **Found by** the drill `reshard`, 2027-01-10.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The balancer plans by what each group will hold once its moves have ended. A move that fills an empty group to just over the mean makes that group the next donor. It has no range yet, so no cut is found, and the balancer gives up on it until its size changes by a sixteenth.
 
-**Fix.** None yet. A search that fails while the group is receiving a range should count only until that move has ended.
+**Fix.** A search that fails while the group is receiving a range is not reported, and counts only until that move has ended.
 
 **Test.** The script.
