@@ -58,9 +58,8 @@ class Drill:
         admin, collection = self.client.admin, self.parcels.collection
         collection.create_index(list(REFINED_KEY.items()))
         jumbos = wait_for(lambda: self.jumbos() if self.is_balanced() else [], "a jumbo range", PATIENCE_S)
-        named = [jumbo for jumbo in jumbos if "key" in jumbo]
-        require([jumbo["key"] for jumbo in named] == [{"customer": LARGE_CUSTOMER}], f"the balancer names {jumbos}")
-        [jumbo] = named
+        require([jumbo.get("key") for jumbo in jumbos] == [{"customer": LARGE_CUSTOMER}], f"the balancer names {jumbos}")
+        [jumbo] = jumbos
         say(f"the large customer is jumbo in {jumbo['shard']}; refining the key")
         with self.parcels.written(WRITERS_PAUSE_S):
             began = time.monotonic()
@@ -71,7 +70,7 @@ class Drill:
             wait_for(lambda: len(self.owners()) > 1 and self.is_balanced(), "the large customer to be divided", PATIENCE_S, 0.5)
             figures = {"command_ms": command_ms, "divided_ms": milliseconds_since(began), "groups": len(self.owners())}
         require(not any(writer.longest_refusal_s for writer in self.parcels.writers), "the refinement refused a write")
-        return figures | {"parcels": self.parcels.audit(), "nameless_jumbos": len(jumbos) - 1}
+        return figures | {"parcels": self.parcels.audit()}
 
     def copy(self) -> Document:
         variables: dict[str, Any] = {}

@@ -26,7 +26,7 @@ These are all its runs, with the quick build of a1edd599, on 32 cores that other
 | 1 | 3,501 | g1, step 2 | 28 | | Stopped in step 4. Step 3 had taken seven minutes, with `$merge` |
 | 1 | 3,501 | g1, step 2 | 20 | 56 s | **Failed:** 180,105 of the main job's operations never started. Every parcel was right |
 | 1 | 3,501 | g1, step 2 | 24 | Over 60 s | Stopped in step 4, at a limit of 200 s for the run |
-| 1 | 700 | | | | **Failed** before any kill, on [a second jumbo with no key](../bugs/sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md). The drill now counts those, as `nameless_jumbos` |
+| 1 | 700 | | | | **Failed** before any kill, on [a second jumbo with no key](../bugs/sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md). The next three runs only counted those. It is fixed, and the drill fails on one again |
 | 1 | 700 | g1, step 2 | 24 | 311 ms | Passed |
 | 2 | 700 | g0, step 3 | 25 | 476 ms | Passed |
 | 3 | 700 | g0, step 4 | 24 | 804 ms | Passed |
