@@ -67,8 +67,8 @@ at the price of one more durable round in every commit across groups. The brief 
 The catalog and g0 are vouched for while g1 is away. In one story both disks are current. In another they stopped at the same byte, and the other members then moved a collection to g1, which took acknowledged writes on disks that are all sound.
 Both disks, and a router that has restarted, hold the same bytes in the two stories. If g0 serves, then in the second its reads miss writes that nobody gave up, and its own new writes are swept when g1 returns. Both are worse than the wait.
 
-Only a third party that hears of each move before it ends could tell them apart. With two groups there is none. With more, the witness may be the group that is away, so either this wait returns, or every move must wait for every group, which moves the
-broken promise from a double disaster to each election. [Its page](../bugs/lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) has the narrower options. The independent check below came before this section.
+Only a third party that hears of each move before it ends could tell them apart. With two groups there is none. With more, each move could be noted by a quorum of other groups, as an ID is by its claim replicas. That was not built: it would cost every move a round, and
+the wait would remain whenever too few sound groups answer, as after the loss of two zones. [Its page](../bugs/lost-groups/bug-vouched_group_waits_for_every_group_after_a_vouched_catalog.md) has the narrower options. [A later check](../reviews/last-changes-of-format-32.md) read this section.
 
 ## Three keepers of a global index are down
 

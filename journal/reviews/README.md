@@ -180,6 +180,7 @@ Checks and hunts, and the tools that they used.
 | [Archives under hung routers, and what the last check had left](archives-under-hangs.md) | 2027-01-09 | record |
 | [The last hour of faults, which failed](the-last-hour-of-faults.md) | 2027-01-09 | record |
 | [A check of refined shard keys, and of changing a key by a copy](refined-shard-keys.md) | 2027-01-10 | record |
+| [A check of the last changes to format 32](last-changes-of-format-32.md) | 2027-01-10 | record |
 | [A check of the routers' changes since 0.4.0](routers-after-format-32.md) | 2027-01-10 | record |
 | [Every promise, with full pools and format 32](promises-with-full-pools-and-format-32.md) | 2027-01-10 | record |
 
