@@ -12,7 +12,7 @@ No change lost data or gave a wrong answer.
 | Find | Outcome |
 |---|---|
 | A document gets a new shard key, the range of its former key moves away, and its group is vouched for on a disk from before both. The group deletes the only copy as an orphan. So it does with an array in a refined key, if the customer's lowest part has moved | Not fixed, and 0.4.0 has it too. The group cannot tell that document from one that was deleted after the move. No promise covers an old disk, and [the runbook](../../docs/operate/disasters.md#after-a-vouching) now says it |
-| [The shorter drain](../decisions/slow-machines.md) came late with 60 and with 300 clients on two routers. The longest wait was 1.3 to 2.4 s, against 2.8 to 2.9 s before, and 0.33 s in the simulator | It costs only time. The routers' gates may keep the primary from turning away 400 requests in one drain, but that was not confirmed |
+| [The shorter drain](../decisions/slow-machines.md) came late with 60 and with 300 clients on two routers. The longest wait was 1.3 to 2.4 s in nine rounds and 0.14 s in one, against 2.8 to 2.9 s before, and 0.33 s in the simulator | It costs only time. The routers' gates may keep the primary from turning away 400 requests in one drain, but that was not confirmed |
 | The argument that [a vouched group must wait for every other](../decisions/unavoidable.md#a-vouched-group-waits-for-every-other-after-a-vouched-catalog) proves less than it said | It holds for two groups, and whenever too few sound groups answer. With more, a quorum of witnesses could narrow the wait. The text is corrected |
 
 ## Run
