@@ -467,6 +467,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched catalog forgets a group's key zones](lost-groups/bug-vouched_catalog_forgets_a_groups_zones.md) | 2027-01-10 | fixed |
 | [A vouched disk brings an array back into a refined shard key](lost-groups/bug-vouched_disk_has_an_array_in_a_refined_key.md) | 2027-01-10 | fixed |
 | [A vouched disk hides a duplicate under a converted index](lost-groups/bug-vouched_disk_hides_a_duplicate_under_a_converted_index.md) | 2027-01-10 | fixed |
+| [A vouched group sweeps a document whose former key has moved (open)](lost-groups/bug-vouched_group_sweeps_a_document_whose_former_key_has_moved.md) | 2027-01-10 | open |
 | [A vouched image from before a move serves the range as empty](lost-groups/bug-vouched_image_from_before_a_move_serves_the_range_as_empty.md) | 2027-01-10 | fixed |
 | [A vouched recipient lacks what a removed group sent it](lost-groups/bug-vouched_recipient_lacks_what_a_removed_group_sent_it.md) | 2027-01-10 | fixed |
 | [A vouching drops a unique index everywhere](lost-groups/bug-vouching_drops_a_unique_index_everywhere.md) | 2027-01-10 | fixed |
