@@ -38,7 +38,7 @@ type Config struct {
 	port, groupCount, routers, seconds, floor, crowd          int
 	seed                                                      uint64
 	settings                                                  []string
-	weak, sabotage, strict, ranged, late, five, keep          bool
+	weak, sabotage, strict, ranged, late, refine, five, keep  bool
 	recoveryLimit, untouchedLimit, clockError                 time.Duration
 }
 
@@ -109,6 +109,7 @@ func parseFlags(args []string) (c Config, err error) {
 		return os.Setenv("WAYBILL_ADMIN_PASSWORD", c.password)
 	})
 	flags.BoolVar(&c.late, "shard-late", false, "begin with unsharded collections; move them about, and shard them, under load")
+	flags.BoolVar(&c.refine, "refine", false, "add fields, under load, to each shard key that is not _id; not with --shard-late")
 	flags.BoolVar(&c.five, "five", false, "grow every group to five members first; not for nasty-*, replace-*, rolling-restart, swap-group* or lose-group*")
 	flags.BoolVar(&c.keep, "keep", false, "keep the directory and the history after a pass too")
 	flags.StringVar(&c.faketime, "faketime", "", "the path of libfaketimeMT.so.1: every clock is then wrong, and keeps jumping")
@@ -428,6 +429,13 @@ func (r *Run) applyLoad(ctx context.Context, chosen []fault, workloads []workloa
 		}
 		load.Go(func() { c.shardLate(stop, w) })
 	}
+	for i, w := range filter(workloads, func(w workload) bool { return r.addedFields(w) != nil }) {
+		c, err := r.connect("refine", i, defaults)
+		if err != nil {
+			return err
+		}
+		load.Go(func() { c.refineKey(stop, w) })
+	}
 	if r.faketime != "" && r.clockError != 0 {
 		load.Go(func() { r.jumpClocks(stop) })
 	}
@@ -519,7 +527,7 @@ func (r *Run) judge(chosen []fault, workloads []workload, loadEnd time.Duration)
 			report.violate("server/panic", "%s: %s", filepath.Base(path), line)
 		}
 	}
-	for _, op := range r.history.of(workloadNames...) {
+	for _, op := range r.history.of(append(workloadNames, "refine")...) {
 		name := op.Workload + "/" + op.Kind
 		if report.Ops[name] == nil {
 			report.Ops[name] = map[Outcome]int{}
@@ -551,6 +559,8 @@ func (r *Run) judge(chosen []fault, workloads []workload, loadEnd time.Duration)
 	if sharded := filter(r.history.of("shard"), func(op *Op) bool { return op.Outcome == OK }); r.late && len(sharded) < len(r.movable) {
 		report.untested("only %d of %d collections were sharded", len(sharded), len(r.movable))
 	}
+
+	r.judgeRefinements(workloads)
 
 	availability := &Findings{}
 	if r.selected(r.workloadList, "availability", true, true) {
