@@ -25,7 +25,7 @@ parser.add_argument("--log-writes", choices=["direct", "buffered"], default="dir
 options = parser.parse_args()
 
 # The scripts' clusters take the binary from the command line.
-sys.path.insert(0, str(SCRIPTS))
+sys.path.insert(0, str(SCRIPTS / "support"))
 sys.argv[1:] = [str(WAYBILL)]
 from _cluster import Cluster, run  # noqa: E402
 from _power import ClusterOnDisks, Disk, Ledger, wait_for  # noqa: E402

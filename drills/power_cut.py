@@ -25,7 +25,7 @@ options = parser.parse_args()
 ROUNDS, FILE_SYSTEM, dice = options.rounds, options.file_system, random.Random(options.seed)
 
 # The scripts' clusters take the binary from the command line.
-sys.path.insert(0, str(SCRIPTS))
+sys.path.insert(0, str(SCRIPTS / "support"))
 sys.argv[1:] = [str(WAYBILL)]
 from _cluster import run
 from _power import ClusterOnDisks, Ledger, wait_for
