@@ -71,6 +71,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the gate, refusals, shared links and riders](gate-links-and-riders.md) | 2027-01-10 | record |
 | [An independent check of the shorter manual](check-of-the-shorter-manual.md) | 2027-01-10 | record |
 | [The last independent check of 0.5.0](last-check-of-0-5-0.md) | 2027-01-10 | record |
+| [The promises and the drills, on the frozen build](drills-on-the-frozen-build.md) | 2027-01-10 | record |
 
 ## Queries
 
