@@ -14,11 +14,11 @@ This independent check had twelve of a machine's 32 cores, which it shared with 
 | `prepared-failover`, beside other runs | Frozen | 50 to 81 | **Fails.** The job made 2,210 of 5,835 writes a second, and saw 5 write conflicts and 30 timeouts. The drill was ended by hand, after three of its four kills. The job's audit was clean |
 | `coordinator-loss` | Release | 30 to 102 | **Fails.** The job never started 253,176 operations. All 10,000 transactions had settled 1.27 s after the kill, and the audit was clean |
 | `long-partition` | Release | 62 to 115 | **Fails.** The job never started 645,509 operations, and saw 235 write conflicts, 8 aborts and 61 timeouts. The first cut rolled back 6,603 operations, the second ended in a resync, and the audit was clean |
-| `prepared-failover` | Release | About 58 | **No verdict.** It was ended by hand after 12 s of load, before any kill, to free the cores. The job had kept its rate, with a p99 of about 0.1 s |
+| `prepared-failover` | Release | 38 to 62 | **No verdict.** It was sent SIGTERM after 12 s of load, before any kill, to free the cores. It did not exit, for a cause that was not traced, and was killed two minutes later. Meanwhile the job mostly kept its rate, and cleared a backlog of 17 s, partly beside run 91111 |
 
 **The likely cause is a lack of processor time.** In the first and third runs the job was short of its rate from its first second, before any fault. The second's progress was not kept.
 In the first, 59 threads were ready to run on the twelve cores. As the third began, the simulator's seeds had 25 cores and the drill under four. Later it had nine, and made about 5,000 writes a second with its backlog, which it never cleared.
-That is also [a known issue](../../docs/known-issues.md#hangs). A slower build was not ruled out: a comparison with 03e05727 did not start, through a wrong path, and there was no time to repeat it.
+That is also [a known issue](../../docs/known-issues.md#hangs). The fourth run shows that the same build can keep the rate on those cores. A smaller slowdown was not ruled out: a comparison with 03e05727 did not start, through a wrong path, and there was no time to repeat it.
 
 ## Recorded runs of `promises`
 
