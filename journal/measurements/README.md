@@ -21,6 +21,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [Release builds side by side: the baseline, the last release, today's and MongoDB](release-builds-side-by-side.md) | 2027-01-09 | record |
 | [One router among three hundred groups](three-hundred-groups.md) | 2027-01-10 | record |
 | [The gate, shared links and riders together, beside 35824320](gate-links-and-riders-together.md) | 2027-01-10 | record |
+| [The release build of 652b414f, beside 03e05727 and MongoDB](final-build-beside-03e05727.md) | 2027-01-10 | record |
 | [The release builds of c36c73c5 and b746c952, side by side](release-builds-beside-b746c952.md) | 2027-01-10 | record |
 | [The slice's baseline: 6f5f76c9 beside 7d2594bc](slice-baseline.md) | 2027-01-10 | record |
 | [The targets, and where each stands](targets.md) | 2027-01-10 | current |

@@ -2,9 +2,10 @@
 
 *2027-01-10 · performance · current*
 
-"Before" is b746c952. Rows marked ‡ are from [release builds of it and of c36c73c5, side by side](release-builds-beside-b746c952.md), with their profiles and all the changes together.
+"Before" is b746c952. In the main job's rows marked §, that column is from [an earlier run of its release build](release-builds-beside-b746c952.md).
 In the other rows, each change was measured beside the commit before it. The linked pages give the methods: most of those are `quick` builds, and some are single runs on a crowded machine.
 A row marked † was not measured again, and is from [an earlier comparison of release builds](gate-links-and-riders-together.md).
+Rows marked § are of [the release build of 652b414f](final-build-beside-03e05727.md). A run is *disturbed* if the machine's host took much of its CPU time.
 
 ## The main job
 
@@ -12,17 +13,17 @@ A row marked † was not measured again, and is from [an earlier comparison of r
 |---|--:|--:|--:|
 | Writes a second on 60 groups, through a stock driver | 70,000 | [49,000 for ten minutes; 64,600 over two when offered 70,000](where-the-time-goes.md) (03e05727) | [67,000 for 16 s, falling behind](first-two-runs-at-full-size.md) |
 | A move's p99 there | 25 ms | 33 s over those ten minutes; 191 ms at a tenth of the peak, with round trips of 2.5 ms | 696 ms at half the peak, with round trips of 2.4 ms and more |
-| [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms‡ | 12; 17 | 16.5 to 16.9; 23 to 25 | 16.2 to 17.2; 24 to 46 |
-| The same with a hub‡ | | 21 to 22; 45 to 86 | 22 to 26; 45 to 420 |
+| [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms§ | 12; 17 | 16.5; 27 (disturbed: 16.6 to 17.8; 84 to 159) | 16.2 to 17.2; 24 to 46 |
+| The same with a hub§ | | 20 to 21; 39 to 52 (disturbed: fell behind) | 22 to 26; 45 to 420 |
 | The busiest item's capacity there, moves a second | 450 | about 200 | 176 to 197 |
 | [Shared increments of money](../decisions/sharing-money.md), a second (integers make 3,300 to 3,600) | as integers | 2,400 to 4,200 | 260 to 340 |
-| [A hub's deciding thread](../decisions/the-hubs-thread.md) at the peak‡ | half as busy | 74 to 78% | 55 to 76% |
+| [A hub's deciding thread](../decisions/the-hubs-thread.md) at the peak§ | half as busy | 75 to 76% | 55 to 76% |
 | A hub at twice the peak: writes a second (one run) | 11,000 | 6,000 | 4,800 |
 | Packets for a write and its read, at 1 ms; at 3 ms† | 19; 14 | 17; 14.5 | |
-| Those of the slice's `groups` alone, at 1 ms‡ | | 16.9 to 17.0 | 16.1 to 16.2 |
-| Five groups flat out: writes per CPU-second‡ | 2,200 | 1,720 to 1,970 | 1,800 to 1,930 |
-| One group flat out: writes a second‡ | | 15,000 to 15,900 | 15,400 to 17,500 |
-| One group, over an unsharded MongoDB† | 4 times | 1.4 to 1.6 | |
+| Those of the slice's `groups` alone, at 1 ms§ | | 17.0 (disturbed: 16.2 to 16.4) | 16.1 to 16.2 |
+| Five groups flat out: writes per CPU-second§ | 2,200 | 1,770 with 128 clients (disturbed: 1,140 to 1,420) | 1,800 to 1,930 with 256 |
+| One group flat out: writes a second§ | | 12,400 to 13,400 with 128 clients, and 22,200 to 22,400 with 512 (disturbed: 7,230 and 11,400) | 15,400 to 17,500 with 256 |
+| One group, over an unsharded MongoDB§ | 4 times | 1.8 with 128 clients; 3.3 with 512 | |
 | [One slow machine](../decisions/slow-machines.md), in the simulator: a move's p99 over its usual, after 10 s | 1.5 | 1.0 to 1.2 | 5.5 to 10 |
 | The same with processes (one run each) | 1.5 | 1.2 to 1.53 | 8 to 32 |
 | [300 groups over 60](three-hundred-groups.md), in the simulator: messages for a write; a router's idle cost | 1.25 | 1.13; **4.9** | |
@@ -31,7 +32,7 @@ A row marked † was not measured again, and is from [an earlier comparison of r
 
 | | Target | [Now](../decisions/a-gate-for-rushes-and-jitter.md) | Before |
 |---|--:|--:|--:|
-| Work done against the best rate: a full primary; a full router (one run) | 95% | 83%; 81% | 64%; 76% |
+| Work done against the best rate: a full primary; a full router§ | 95% | **38 and 63%**; 64 to 73% | 64%; 76% (one run, on ten cores) |
 | Reruns for each move that reads and then writes (one run) | 0.02 | 0.044 | 1.31 |
 | Back on target after every group pauses for 3 s (one run) | 5 s | 9 s | not measured |
 | Twice the peak for 10 s drains in (one run)† | 10 s | 5 s | |
