@@ -17,9 +17,9 @@ For the switch, a validator that nothing passes closes both collections, and one
 ## The drill
 
 `scripts/drill reshard` stages a refinement and these steps, on 40,000 parcels with eight writers, beside the main job on three groups. It kills a primary during each. It does not stage `reshardCollection`.
-These are all its runs, with the quick build of a1edd599, on 32 cores that other work kept at a load of 35 to 108.
+These are all its runs. The last two had the release build of 652b414f. The others had the quick build of a1edd599, on 32 cores that other work kept at a load of 35 to 108.
 
-**It has not passed at its default rate, of 3,501 writes a second.** That machine could not carry the rate then: the main job alone made 2,678, with a p99 of 15 s. The runs at 700 are a lighter test, and do not replace one on a quiet machine.
+Its default rate is 3,501 writes a second, which that crowded machine could not carry: the main job alone made 2,678, with a p99 of 15 s. The runs at 700 are a lighter test.
 
 | Seed | Rate | Killed in the copy | Refining, s | Writes refused | Result |
 |---|---|---|---|---|---|
@@ -30,6 +30,8 @@ These are all its runs, with the quick build of a1edd599, on 32 cores that other
 | 1 | 700 | g1, step 2 | 24 | 311 ms | Passed |
 | 2 | 700 | g0, step 3 | 25 | 476 ms | Passed |
 | 3 | 700 | g0, step 4 | 24 | 804 ms | Passed |
+| 4 | 3,501 | g2, step 4 | 15 | 19.5 s | Passed, at a load that rose to 65. The rename took 16.6 s, and a move's p99 was 37 s |
+| 5 | 3,501 | The catalog, step 3 | 7 | 210 ms | Passed, at a load of 10. A move's p99 was 28 ms |
 
-**The rename is what an overload stretches.** It took 49 of the 56 s, against 99 to 232 ms in the runs that passed. While both names are suspended it passes the old collection's receipts on, a page of sessions at a time.
+**The rename is what an overload stretches.** It took 49 of the 56 s, against 47 to 232 ms where the cluster kept up. While both names are suspended it passes the old collection's receipts on, a page of sessions at a time.
 That is the likely cause, but it was not profiled. So do not switch while the cluster has a backlog.

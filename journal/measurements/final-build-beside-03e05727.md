@@ -2,7 +2,7 @@
 
 *2027-01-10 · performance · record*
 
-**Nothing is shown to be slower than in 03e05727,** though a loss of about 5% would be hidden. **An overloaded primary did only 38 and 63% of its best rate,** where 83% had been recorded.
+**In the one undisturbed pair, the new build was 1 to 6% slower than 03e05727 in each case that ran flat out.** That is within the runs' spread, so it is neither shown nor ruled out. **An overloaded primary did only 38 and 63% of its best rate,** where 83% had been recorded.
 
 **Method.** Both builds are `make build`, each with its own profile, on a virtual machine with 32 AMD EPYC cores that ran nothing else. They took turns three times, old first, under the newer commit's benchmarks and Go job.
 MongoDB is conda-forge's 8.3.7: one replica set of three, with majority writes and 5 GiB of cache each. It ran after each of the new build's turns.
@@ -73,6 +73,6 @@ Each row is one run of `scripts/drill overload --stages STAGE`, on all 32 cores.
 | `full_router`, old | 3 | 11,608 | 11,510; 11,451 | 9,172; 9,072 | 8,984; 9,125 | 77% |
 
 The 38% that a full router once showed on a crowded machine did not recur. All of these are below [the earlier 83 and 81%](../decisions/a-gate-for-rushes-and-jitter.md), which were single runs on ten cores, at lower capacities.
-The primary's 38% came just before the host's worst minutes, which may or may not explain it. The old build did not run that stage, so **we do not know whether a full primary has become worse.**
+The primary's 38% came just before the host's worst minutes, which may or may not explain it. The old build did not run that stage there. Afterwards each ran it once on another machine, at a load of 11 to 15, with `--crowds 500 16000`: **the new build did 66%, and the old 42%.** So we see no regression, and the earlier 83% was a good run.
 
 Not measured: sixty groups, `contended`, sharded MongoDB, the slice's `router`, longer round trips, and twice the peak.

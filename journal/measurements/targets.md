@@ -13,6 +13,9 @@ Rows marked § are of [the release build of 652b414f](final-build-beside-03e0572
 |---|--:|--:|--:|
 | Writes a second on 60 groups, through a stock driver | 70,000 | [49,000 for ten minutes; 64,600 over two when offered 70,000](where-the-time-goes.md) (03e05727) | [67,000 for 16 s, falling behind](first-two-runs-at-full-size.md) |
 | A move's p99 there | 25 ms | 33 s over those ten minutes; 191 ms at a tenth of the peak, with round trips of 2.5 ms | 696 ms at half the peak, with round trips of 2.4 ms and more |
+| Writes resume there after a hub's primary is killed; is paused; a zone loses power | 1; 1; 3 s | 0.48; 0.71; 1.2 s, at 49,000 | |
+| A burst of twice the rate for 10 s drains there in | 10 s | over 25 s, at 49,000 | |
+| The best step there, writes a second | 140,000 | 90,500; the hubs' deciding threads bind | |
 | [Slice at the peak, 1 ms](../decisions/what-a-hold-is-made-of.md): a move's p50; p99, in ms§ | 12; 17 | 16.5; 27 (disturbed: 16.6 to 17.8; 84 to 159) | 16.2 to 17.2; 24 to 46 |
 | The same with a hub§ | | 20 to 21; 39 to 52 (disturbed: fell behind) | 22 to 26; 45 to 420 |
 | The busiest item's capacity there, moves a second | 450 | about 200 | 176 to 197 |
@@ -32,7 +35,7 @@ Rows marked § are of [the release build of 652b414f](final-build-beside-03e0572
 
 | | Target | [Now](../decisions/a-gate-for-rushes-and-jitter.md) | Before |
 |---|--:|--:|--:|
-| Work done against the best rate: a full primary; a full router§ | 95% | **38 and 63%**; 64 to 73% | 64%; 76% (one run, on ten cores) |
+| Work done against the best rate: a full primary; a full router§ | 95% | **38, 63 and 66%**; 64 to 73% | 64%; 76% (one run, on ten cores) |
 | Reruns for each move that reads and then writes (one run) | 0.02 | 0.044 | 1.31 |
 | Back on target after every group pauses for 3 s (one run) | 5 s | 9 s | not measured |
 | Twice the peak for 10 s drains in (one run)† | 10 s | 5 s | |
@@ -62,7 +65,10 @@ Rows marked § are of [the release build of 652b414f](final-build-beside-03e0572
 | From `promote` to the first write | 10 s | 0.3 s |
 | The source's move p99, over that with no standby | 1.1 | 1.2 to 1.6 |
 | [Forming 60 groups](../decisions/forming-from-a-topology.md) | one step | one, of 19 s |
-| `make demo` on a new machine | 6 min | not timed; its build took 5.5 and 6.7 min |
-| Open scripts of bugs, apart from limits | 5 | 7 |
-
-Changing a shard key has not been begun.
+| [Refining a shard key](../decisions/refining-a-shard-key.md), and jumbo marks | online | built |
+| `reshardCollection` | writes pause for under 1 s | **not built** |
+| [Changing a key by a copy](../decisions/changing-a-key-by-a-copy.md) instead: writes are refused for | | 0.2 to 0.8 s; 20 to 56 s under overload |
+| `make demo` on a new machine | 6 min | not timed; its build took about 9 min beside other builds |
+| [`make test`](../decisions/the-length-of-make-test.md) | 25 min | about 35 |
+| Words in the manual; the README; ARCHITECTURE.md | 35,000; 900; 3,000 | 35,300; 700; 2,700 |
+| Open scripts of bugs, apart from limits | 5 | 5, one of which [loses a document after a vouching for an old disk](../bugs/lost-groups/bug-vouched_group_sweeps_a_document_whose_former_key_has_moved.md) |

@@ -2,7 +2,7 @@
 
 *2027-01-10 · operations · record*
 
-**No run showed lost data or a wrong answer. None of the specification's three drills passed,** since their main job fell behind on crowded cores.
+**No run showed lost data or a wrong answer. None of the specification's three drills passed,** since their main job fell behind on crowded cores. [All three passed afterwards](#afterwards-on-all-the-cores), on all the cores.
 
 This independent check had twelve of a machine's 32 cores, which it shared with CI and other work. "Frozen" is a `quick` build of c570b6f6. "Release" is a release build of 652b414f, which has two later fixes.
 "Load" is that of the whole machine.
@@ -62,3 +62,23 @@ The shorter manual says less than the list, whose promises stand:
 - The drills `chaos`, `overload`, `reshard`, `bugs` and `log-disk`, and `make demo` from a fresh clone.
 - In `promises`: groups of five, wrong clocks, logins, `--shard-late`, and old, damaged or full disks.
 - Its workloads `rerun`, `split`, `numbers`, `pools`, `names`, `births`, `creates`, `expiry`, `restore`, `bulky`, `reports`, `zones`, `folds` and `archive`.
+
+## Afterwards, on all the cores
+
+These runs are not part of the independent check. Each drill ran once, unchanged, on the release build of 652b414f, with pytest and the scripts of bugs beside it. Every audit was clean, and no operation failed.
+
+| Drill | Load | Verdict |
+|---|--:|---|
+| `coordinator-loss` | 42 to 72 | Passed. All 10,000 transactions settled in 1.0 s. The main job fell behind for a time: its p99 was 17 s |
+| `prepared-failover` | 52 to 72 | Passed. 3,010 prepared transactions settled in 0.94 s, and the first write came after 0.93 s |
+| `long-partition` | 20 to 50 | Passed. It rolled back, resynced 2.4 GB in 9.8 s, and kept all of its throughput |
+
+`reshard` [passed twice](../decisions/changing-a-key-by-a-copy.md#the-drill), and `overload`'s full primary [missed its target](../measurements/final-build-beside-03e05727.md).
+
+`bugs` ran the 365 scripts that `make test` leaves out or skips, on the frozen build, with builds of 0.3.0 and 0.4.0 at hand. 362 were gone, and one open bug showed.
+**Two fixed ones showed, at a load of 50 to 70.** Both bound a time, so we ran each once more on the release build, at a load of 15. That points to starvation or the slower build, and does not tell which.
+
+| Script | Crowded | Quiet |
+|---|---|---|
+| `drain_of_small_hashed_collections_freezes_a_router` | 127 of 1,000 ranges moved in 18 s | All 1,000 |
+| `rare_commands_starve_behind_a_crowd_of_their_own_address` | A read waited 1.06 s, and an update 3.93 s | 0.06 and 1.51 s |
