@@ -59,10 +59,24 @@ def test_an_abort_leaves_nothing_and_frees_its_locks(sharded, keys, session):
 def test_a_transaction_reads_one_snapshot_in_every_group(sharded, keys, session):
     with session.start_transaction(ReadConcern("snapshot")):
         assert balances(sharded, keys[:1], session) == [100]
+        # This uses every group, and finds none of the accounts.
+        assert sharded.find_one({"n": -1}, session=session) is None
         sharded.update_many({}, {"$inc": {"n": 1}})
         sharded.insert_one({"_id": "late"})
         assert balances(sharded, keys, session) == [100, 100, 100]
         assert sorted(ids(sharded.find(batch_size=1, session=session))) == sorted(keys)
+
+
+def test_a_group_that_is_first_used_after_a_write_shows_the_snapshot_or_reruns_the_transaction(sharded, keys, session):
+    """Only an early freshness probe, which may be late or left out, shows that the write came after the transaction began."""
+    session.start_transaction(ReadConcern("snapshot"))
+    assert balances(sharded, keys[:1], session) == [100]
+    sharded.update_many({}, {"$inc": {"n": 1}})
+    try:
+        assert balances(sharded, keys, session) == [100, 100, 100]
+    except OperationFailure as error:
+        assert error.code == 112 and error.has_error_label(TRANSIENT)
+    session.abort_transaction()
 
 
 def test_an_update_is_never_lost(sharded, keys, session):

@@ -66,3 +66,11 @@ We guess that one group was read again. The same count gave 1,000 in 150 tries o
 
 `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` failed once, on a `quick` build at a load of about 50: its holder was aborted, as if its forty waiting writes had filled a pool of 100. It had passed twice on release builds.
 That is [the cost of never sending a plain write back](../decisions/plain-writes-keep-waiting.md), when a holder is slow. **It is not fixed.** The client's other connections were being served meanwhile, which should count as proof that its pool has room.
+
+## A snapshot's test that rested on an early probe
+
+`test_a_transaction_reads_one_snapshot_in_every_group` failed once, on 42f1f78c, with a write conflict on a read. It wrote to groups that the transaction had not yet used, and expected their old values.
+The guarantees allow a rerun there, as they did in 0.4.0. The test had passed only because an early freshness probe usually comes before the write. A router leaves that out for a kind of transaction that has not needed it, and kinds share 256 counters.
+After 300 transactions that used one group, the same steps got the conflict eight times of eight. If they first used every group, they got the old values eight times of eight. We do not know whether the probe was late or left out in the failed run.
+
+The test now uses every group first, and keeps all its assertions. A second test has the old steps, and allows only the old values or that conflict. Nobody else has checked this change.
