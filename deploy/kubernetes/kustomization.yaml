@@ -15,7 +15,7 @@ images:
   - name: waybill
     # Where you pushed the image.
     newName: registry.example.com/waybill
-    newTag: 0.5.0
+    newTag: 0.6.0
 configMapGenerator:
   - name: waybill
     literals:

@@ -8,7 +8,7 @@ use waybill_document::{Code, Error};
 /// Raised for each release in which a message or a stored record changes shape. Links, the log and the store all carry it:
 /// entries and whole stores pass over links, so the three cannot change apart. `waybill-formats` has the test that notices
 /// a change, and the program that raises this.
-pub const FORMAT_VERSION: u32 = 32;
+pub const FORMAT_VERSION: u32 = 33;
 
 /// The formats whose logs and stores open in place. Whatever they stored decodes unchanged, so a stored type never changes
 /// shape: a new shape takes a new prefix or a new last variant.
