@@ -1,14 +1,14 @@
 //! `waybill standby follow`.
 //!
-//! Invariant: it takes over only an empty cluster, or a standby of the same source. After any failure it takes the standby over again, from
-//! its own last mode, which fences whatever it had left on its way. If someone else has changed the mode meanwhile, it ends.
+//! Invariant: after any failure it takes the standby over again, from its own last mode,
+//! which fences whatever it had left on its way. If someone else has changed the mode meanwhile, it ends.
 
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::{DateTime, rawdoc};
+use bson::DateTime;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use waybill_client::Deployment;
 use waybill_document::Code;
@@ -18,15 +18,14 @@ use super::applier::Applier;
 use super::copy::Copier;
 use super::events::Event;
 use super::install::install;
-use super::reader::{NOT_FINALISED, SourceSilent, Step, Steps};
-use super::records::{ALL, CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, SOURCE, Source, record};
+use super::reader::{SourceSilent, Step, Steps};
+use super::records::{CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, Source};
 use super::show_time;
+use super::take_over::take_over;
 use super::target::{ModeChange, Standby, Status, count_damage, read_record};
-use super::users::choose_own;
-use crate::backup::archive::Outline;
 use crate::backup::snapshot::cluster_id;
-use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, may_pass};
-use crate::definition::{UNAUTHORIZED, list_databases, list_names};
+use crate::client::{Client, HISTORY_LOST, Target, code_of, may_pass};
+use crate::definition::UNAUTHORIZED;
 use crate::progress::positive;
 
 /// So that a router which hangs costs a few seconds of lag.
@@ -108,86 +107,12 @@ impl FollowArgs {
         let to = Target::at(&self.to).connect_patiently().context("cannot reach the standby")?;
         let from = Target::at(&self.from).connect_patiently().context("cannot reach the source")?;
         [&from, &to].into_iter().for_each(|side| side.limit_silence(ROUTER_SILENCE_MAX));
-        let (source, serial) = self.take_over(&mut Client::new(&from, 0)?, &to)?;
+        let (source, serial) = take_over(&self.from, &mut Client::new(&from, 0)?, &to)?;
         eprintln!("The standby follows {}, as the consumer {}", source.hosts, source.consumer());
         let (pace, accepts_source_loss, kind) = (self.pace, self.accept_source_loss, ModeKind::Standby);
         Follower { from: &from, to: &to, source: &source, pace, accepts_source_loss, stop_serial: None, kind, serial }
             .run()
     }
-
-    /// Gives the serial of the mode that it sets.
-    fn take_over(&self, from: &mut Client, to: &Deployment) -> Result<(Source, i64)> {
-        let client = &mut Client::new(to, 0)?;
-        let (status, of_source) = (Status::fetch(client)?, Status::fetch(from)?);
-        let (cluster, own_cluster) = (cluster_id(from)?, cluster_id(client)?);
-        ensure!(cluster != own_cluster, "--from and --to are the same cluster");
-        ensure!(
-            !of_source.is_standby(),
-            "the source is a standby itself, and a standby cannot be followed; follow its source"
-        );
-        Outline::fetch(from, None)?.context(NOT_FINALISED)?;
-        let (known, checkpoint) =
-            (read_record::<Source>(client, SOURCE)?, read_record::<Checkpoint>(client, CHECKPOINT)?);
-        let is_same_source = known.as_ref().is_some_and(|known| known.cluster == cluster);
-        ensure!(
-            status.state != "promoted" || !is_same_source,
-            "this standby has been promoted, and takes nothing more from its old source"
-        );
-        let resumed = known.filter(|_| status.is_standby() && !checkpoint.is_some_and(|it| it.promoted));
-        ensure!(
-            resumed.is_none() || is_same_source,
-            "this cluster is the standby of another source, and nothing was changed"
-        );
-        ensure!(of_source.kind()? == ModeKind::Writable, SourceLeft);
-        let mut has_served = status.has_served();
-        // A source that was lost, and has come back, does not know that its standby took over.
-        if resumed.is_none() && !has_served && of_source.state == "promoted" {
-            has_served = read_record::<Source>(from, SOURCE)?.is_some_and(|earlier| earlier.cluster == own_cluster);
-        }
-
-        let change = ModeChange::to_standby(has_served && resumed.is_none(), status.serial);
-        change.make(client).context("nothing was changed")?;
-        let mut standby = Standby::join(to, 0, change.serial)?;
-        let mut source = match resumed {
-            Some(source) => source,
-            None => begin(&mut standby, cluster, own_cluster, has_served, of_source.serial)?,
-        };
-        (source.uri, source.hosts) = (without_password(&self.from), Deployment::hosts_in(&self.from)?.join(","));
-        standby.keep(&[record(SOURCE, &source)?])?;
-        // The marker comes before any data, so that no transaction of the source's is ever called aborted here.
-        standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": source.began})?;
-        Ok((source, change.serial))
-    }
-}
-
-/// For a cluster that has just become a standby, and so takes no more writes.
-fn begin(
-    standby: &mut Standby,
-    cluster: String,
-    own_cluster: String,
-    has_served: bool,
-    mode_serial: i64,
-) -> Result<Source> {
-    let client = &mut standby.client;
-    for database in list_databases(client)? {
-        if let Some(name) = list_names(client, &database)?.pop() {
-            ModeChange::new(ModeKind::Writable, standby.serial).make(client)?;
-            bail!("{database}.{name} has just been made, and only an empty cluster can become a standby");
-        }
-    }
-    // The source's record goes first. Without it, a later run comes here again.
-    standby.forget(SOURCE, |_| false)?;
-    standby.forget(ALL, |_| false)?;
-    let (own_principals, began) = (choose_own(standby, has_served)?, standby.client.cluster_time()?);
-    Ok(Source {
-        cluster,
-        uri: String::new(),
-        hosts: String::new(),
-        standby: own_cluster,
-        own_principals,
-        began,
-        mode_serial,
-    })
 }
 
 impl Follower<'_> {
@@ -345,22 +270,6 @@ impl Source {
     }
 }
 
-/// The standby keeps it, so that a promotion can find the source.
-fn without_password(uri: &str) -> String {
-    let (scheme, rest) = uri.split_once("://").unwrap_or(("", uri));
-    match rest.rsplit_once('@') {
-        Some((login, rest)) => format!("{scheme}://{}@{rest}", login.split(':').next().unwrap_or_default()),
-        None => uri.to_owned(),
-    }
-}
-
 fn period(text: &str) -> Result<f64, String> {
     Some(positive(text)?).filter(|seconds| *seconds <= 5.0).ok_or_else(|| "it must be at most 5".to_owned())
-}
-
-#[cfg(test)]
-#[test]
-fn the_stored_address_keeps_all_but_the_password() {
-    assert_eq!(without_password("mongodb://ops:p%40ss:w@a:1,b:2/?tls=true"), "mongodb://ops@a:1,b:2/?tls=true");
-    assert_eq!(without_password("mongodb://a:1/"), "mongodb://a:1/");
 }

@@ -17,6 +17,7 @@ mod outcomes;
 mod promote;
 mod reader;
 mod records;
+mod take_over;
 mod target;
 mod users;
 
