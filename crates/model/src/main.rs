@@ -11,6 +11,7 @@
 //! `founding` checks that `waybill cluster init` founds no group twice.
 //! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
 //! `spanning` checks that a unique index holds across groups.
+//! `standby`, `switch` and `promotion` check that a standby opens at one time, with all that a source which answered had acknowledged.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
@@ -27,6 +28,7 @@ mod freshness;
 mod group;
 mod loss;
 mod lost_claim_replicas;
+mod promotion;
 mod read_locks;
 mod replacement;
 mod returning;
@@ -49,6 +51,7 @@ fn main() {
     report(riders::Riders { without: None });
     report(standby::Standby { without: None });
     report(switch::Switch { without: None });
+    report(promotion::Promotion { without: None });
     report(claiming_writes::ClaimingWrites { moves_max: 5, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
@@ -125,6 +128,7 @@ impl Checkable for riders::Riders {}
 impl Checkable for spanning::Spanning {}
 impl Checkable for standby::Standby {}
 impl Checkable for switch::Switch {}
+impl Checkable for promotion::Promotion {}
 impl Checkable for returning::Returning {}
 impl Checkable for claim_replicas::ClaimReplicas {}
 

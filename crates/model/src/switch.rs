@@ -1,7 +1,8 @@
 //! A planned switch: the source's groups are stopped one by one, and the standby is drained up to a time that is picked afterwards.
 //!
 //! Beside it run a transaction and a change of a definition, through routers that never hear of the stop. The transaction writes to one group,
-//! and needs the vote of another that it has sent nothing, as for a pin or a receipt. Any router may finish the change, once it has been begun.
+//! and needs the vote of another that it has sent nothing, as for a pin or a receipt. Any router may finish the change, once it has been begun,
+//! as it may the rename that ends a `$out`. An insert into a capped collection makes its room afterwards, and an application drops a database.
 
 use stateright::{Model, Property};
 
@@ -19,6 +20,8 @@ pub(crate) enum Rule {
     StoppedGroupsRefuseVotes,
     PickAfterEveryStop,
     LookAgainAfterDefining,
+    StopAwaitsEvictions,
+    OnlyOperatorsEmpty,
 }
 
 /// One clock stands for all, since picking a time reads every group's.
@@ -30,6 +33,9 @@ pub(crate) struct State {
     prepared_at: [Option<u8>; GROUPS],
     is_change_begun: bool,
     defined_at: Option<u8>,
+    has_inserted: bool,
+    is_overfull: bool,
+    has_dropped: bool,
     /// The latest time of anything that a client has been told is done.
     acknowledged: Option<u8>,
     drained_through: Option<u8>,
@@ -43,6 +49,10 @@ pub(crate) enum Action {
     BeginChange,
     FinishChange,
     AcknowledgeChange,
+    InsertCapped,
+    /// The insert is acknowledged once it has its room.
+    Evict,
+    DropDatabase,
     Stop(usize),
     Pick,
 }
@@ -65,6 +75,9 @@ impl Model for Switch {
             BeginChange,
             FinishChange,
             AcknowledgeChange,
+            InsertCapped,
+            Evict,
+            DropDatabase,
             Pick,
         ]);
         actions.extend((0..GROUPS).map(Stop));
@@ -92,12 +105,26 @@ impl Model for Switch {
             Action::AcknowledgeChange if !state.is_stopped[CATALOG] || !holds(Rule::LookAgainAfterDefining) => {
                 next.acknowledged = state.acknowledged.max(Some(state.defined_at?))
             }
+            Action::InsertCapped if !state.is_stopped[WRITTEN] && !state.has_inserted => {
+                (next.has_inserted, next.is_overfull) = (true, true)
+            }
+            Action::Evict if state.is_overfull => {
+                next.clock += 1;
+                (next.is_overfull, next.acknowledged) = (false, Some(next.clock));
+            }
+            Action::DropDatabase
+                if !state.has_dropped && (!state.is_stopped[CATALOG] || !holds(Rule::OnlyOperatorsEmpty)) =>
+            {
+                next.clock += 1;
+                (next.has_dropped, next.acknowledged) = (true, Some(next.clock));
+            }
             Action::Stop(group) if group == CATALOG || state.is_stopped[CATALOG] => {
                 next.is_stopped[group] = true;
                 next.is_open &= group != WRITTEN;
             }
             Action::Pick if state.drained_through.is_none() && state.is_stopped[CATALOG] => {
                 (state.is_stopped == [true; GROUPS] || !holds(Rule::PickAfterEveryStop)).then_some(())?;
+                (!state.is_overfull || !holds(Rule::StopAwaitsEvictions)).then_some(())?;
                 next.drained_through = Some(state.clock);
             }
             _ => return None,
@@ -110,8 +137,8 @@ impl Model for Switch {
             Property::always("nothing acknowledged is lost", |_, state: &State| {
                 state.drained_through.is_none_or(|time| state.acknowledged <= Some(time))
             }),
-            Property::sometimes("both are drained", |_, state: &State| {
-                state.drained_through == Some(3) && state.acknowledged == Some(3)
+            Property::sometimes("all are drained", |_, state: &State| {
+                state.drained_through == Some(5) && state.acknowledged == Some(5)
             }),
         ]
     }
@@ -124,7 +151,10 @@ fn a_planned_switch_loses_nothing() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::StoppedGroupsRefuseVotes, Rule::PickAfterEveryStop, Rule::LookAgainAfterDefining] {
+    use Rule::*;
+    for rule in
+        [StoppedGroupsRefuseVotes, PickAfterEveryStop, LookAgainAfterDefining, StopAwaitsEvictions, OnlyOperatorsEmpty]
+    {
         crate::assert_breaks(Switch { without: Some(rule) });
     }
 }
