@@ -29,10 +29,13 @@ const MESSAGE_BYTES_MAX: usize = 48_000_000;
 const FIRST_READ_BYTES: usize = 8192;
 
 impl Connection {
+    pub(crate) fn over(stream: Pin<Box<dyn Socket>>) -> Self {
+        Self { stream, request_id: 0 }
+    }
+
     /// Connects, shakes hands and logs in, leaving the server's `hello` in `reply`.
     pub(crate) async fn open(dialer: &Dialer, address: &str, reply: &mut Vec<u8>) -> io::Result<Self> {
-        let stream = dialer.connect(address).await?;
-        let mut connection = Self { stream, request_id: 0 };
+        let mut connection = Self::over(dialer.connect(address).await?);
         let client = rawdoc! {
             "application": {"name": application_name()},
             "driver": {"name": "waybill-bench", "version": env!("CARGO_PKG_VERSION")},

@@ -42,7 +42,10 @@ impl Dialer {
     }
 
     pub(crate) async fn connect(&self, address: &str) -> io::Result<Pin<Box<dyn Socket>>> {
-        let socket = TcpStream::connect(address).await?;
+        self.secure(TcpStream::connect(address).await?, address).await
+    }
+
+    pub(crate) async fn secure(&self, socket: TcpStream, address: &str) -> io::Result<Pin<Box<dyn Socket>>> {
         socket.set_nodelay(true)?;
         let Some(tls) = &self.tls else { return Ok(Box::pin(socket)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);

@@ -11,6 +11,7 @@ mod connection;
 mod dialer;
 mod error;
 mod pool;
+mod probe;
 mod session;
 mod topology;
 mod transaction;
@@ -24,10 +25,11 @@ pub use caller::{Caller, Deployment};
 pub use connection::application_name;
 pub use error::{Error, is_passing};
 pub use pool::Pool;
+pub use probe::is_anyone_at;
 pub use session::{ClusterTime, Command, ReadConcern, Session};
 pub use topology::{NoServer, Topology};
 pub use transaction::{BodyFailure, Outcome};
-pub use uri::UriDatabase;
+pub use uri::{UriDatabase, without_password};
 pub use writer::{Sequence, Writer};
 
 /// Runs one command on `admin`, for a tool that needs no more.

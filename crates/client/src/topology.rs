@@ -160,7 +160,7 @@ async fn ask(connection: &mut Connection, command: &RawDocument) -> anyhow::Resu
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot reach a server ({}); start one, or name it with --uri, adding ?tls=true&tlsCAFile=ca.pem if it uses TLS", .problems.join(", "))]
+#[error("cannot reach a server ({}); check the connection string, and add ?tls=true&tlsCAFile=ca.pem if it uses TLS", .problems.join(", "))]
 pub struct NoServer {
     problems: Vec<String>,
     /// Some server seemed to be down, and had not turned us away.

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 
+const SCHEME: &str = "mongodb://";
 const ESCAPES: &str = "in a password, write / as %2F and ? as %3F";
 
 pub(crate) struct Uri {
@@ -24,23 +25,51 @@ pub struct UriDatabase {
     pub is_for_login: bool,
 }
 
-impl Uri {
-    /// Options that choose concerns, pool sizes or timeouts are ignored, because the workload fixes those.
-    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
-        let rest = text.strip_prefix("mongodb://").context("--uri must begin with mongodb://")?;
-        let (rest, options) = rest.split_once('?').unwrap_or((rest, ""));
+/// A connection string's parts, as they were written.
+struct Parts<'a> {
+    login: Option<&'a str>,
+    authority: &'a str,
+    database: &'a str,
+    options: &'a str,
+    /// All that follows the login.
+    address: &'a str,
+}
+
+impl<'a> Parts<'a> {
+    fn of(text: &'a str) -> anyhow::Result<Self> {
+        let whole =
+            text.strip_prefix(SCHEME).with_context(|| format!("a connection string must begin with {SCHEME}"))?;
+        let (rest, options) = whole.split_once('?').unwrap_or((whole, ""));
         let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));
         // Parts of the password would be taken for a host or an option, and quoted in messages.
         let mut names = options.split('&').filter_map(|option| option.split('=').next()).chain([database]);
-        ensure!(!names.any(|name| name.contains('@')), "--uri has an @ after its hosts; {ESCAPES}");
+        ensure!(!names.any(|name| name.contains('@')), "the connection string has an @ after its hosts; {ESCAPES}");
         let (login, authority) = authority.rsplit_once('@').map_or((None, authority), |(it, rest)| (Some(it), rest));
+        Ok(Self { login, authority, database, options, address: &whole[login.map_or(0, |it| it.len() + 1)..] })
+    }
+}
+
+/// The same connection string, with its user but not its password.
+pub fn without_password(text: &str) -> anyhow::Result<String> {
+    let Parts { login, address, .. } = Parts::of(text)?;
+    let user = login.and_then(|login| login.split(':').next()).map(|user| format!("{user}@"));
+    Ok(format!("{SCHEME}{}{address}", user.unwrap_or_default()))
+}
+
+impl Uri {
+    /// Options that choose concerns, pool sizes or timeouts are ignored, because the workload fixes those.
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
+        let Parts { login, authority, database, options, .. } = Parts::of(text)?;
         let mut login = login.into_iter().flat_map(|login| login.splitn(2, ':')).map(decode);
         let (user, password) = (login.next().transpose()?, login.next().transpose()?);
         let hosts = authority.split(',').map(|host| {
-            ensure!(!host.is_empty(), "--uri has an empty host name");
+            ensure!(!host.is_empty(), "the connection string has an empty host name");
             let has_port = host.contains(':') && !host.ends_with(']');
             let is_port = |port: &str| port.parse::<u16>().is_ok();
-            ensure!(!has_port || host.rsplit(':').next().is_some_and(is_port), "--uri has a bad port; {ESCAPES}");
+            ensure!(
+                !has_port || host.rsplit(':').next().is_some_and(is_port),
+                "the connection string has a bad port; {ESCAPES}"
+            );
             Ok(if has_port { host.to_owned() } else { format!("{host}:27017") })
         });
         let hosts = hosts.collect::<Result<_, _>>()?;
@@ -68,7 +97,10 @@ impl Uri {
 }
 
 fn decode(text: &str) -> anyhow::Result<String> {
-    Ok(percent_encoding::percent_decode_str(text).decode_utf8().context("--uri is not UTF-8")?.into_owned())
+    Ok(percent_encoding::percent_decode_str(text)
+        .decode_utf8()
+        .context("the connection string is not UTF-8")?
+        .into_owned())
 }
 
 #[cfg(test)]
@@ -96,6 +128,17 @@ mod tests {
             assert!(error.ends_with(ESCAPES), "{error}");
         }
         assert!(Uri::parse("mongodb://ada:p@ss@host/?appName=me@home").is_ok());
+    }
+
+    #[test]
+    fn only_the_password_is_left_out() {
+        for (whole, rest) in [
+            ("ops:p@ss:w@a:1,b:2/?tls=true", "ops@a:1,b:2/?tls=true"),
+            ("ops:pw@a/?appName=me@home&tlsCAFile=/jo@corp/ca.pem", "ops@a/?appName=me@home&tlsCAFile=/jo@corp/ca.pem"),
+            ("a:1/?appName=me@home", "a:1/?appName=me@home"),
+        ] {
+            assert_eq!(without_password(&format!("{SCHEME}{whole}")).unwrap(), format!("{SCHEME}{rest}"));
+        }
     }
 
     #[test]
