@@ -11,6 +11,9 @@ use crate::Document;
 /// Where a restore loads its collections, and a standby a fresh copy. A cluster that has this database has one of those unfinished.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";
 
+/// With a standby's cluster, the name under which its source holds changes for it.
+pub const STANDBY_CONSUMER: &str = "standby-";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMode {
     /// It rises with every change, and is the fencing token of whoever made that.

@@ -7,14 +7,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bson::{DateTime, RawDocumentBuf, cstr, rawdoc};
+use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::{Collections, Settings};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, ClusterMode, Document, GroupId, ModeKind, Query, Target, Term, VersionGate, Writer, request,
+    Change, ClusterMode, Document, GroupId, ModeKind, Query, STANDBY_CONSUMER, StatementResult, Target, Term,
+    VersionGate, Writer, request,
 };
 
 use super::{Admin, AdminCommand};
-use crate::ddl::in_use;
+use crate::changes::Changes;
+use crate::ddl::{Ddl, in_use};
 use crate::error::{Cause, Result};
 use crate::operation::{Operations, perform};
 use crate::routing::catalog_update;
@@ -96,7 +99,10 @@ impl Admin {
             ModeKind::Writable | ModeKind::Stopped => was_promoted,
         });
         let state = match mode.kind {
-            ModeKind::Standby if checkpoint.is_none() || record(COPY).is_some() => StandbyState::Copying,
+            // A vouched catalog may have forgotten whose standby this is, and then nobody could promote it.
+            ModeKind::Standby if checkpoint.is_none() || record(COPY).is_some() || record(SOURCE).is_none() => {
+                StandbyState::Copying
+            }
             ModeKind::Standby => StandbyState::Following,
             ModeKind::Promoting => StandbyState::Promoting,
             ModeKind::Writable if record(CHECKPOINT).is_some() => StandbyState::Promoted,
@@ -144,6 +150,23 @@ impl AdminCommand<'_> {
         perform!(self.operation, self.operation.worker.cluster_mode())
     }
 
+    /// See `Routing::confirm_definition`.
+    pub async fn confirm_definition(&mut self) -> Result<()> {
+        perform!(self.operation, self.operation.worker.confirm_definition())
+    }
+
+    /// Fails unless some standby has its changes held here, or the cluster has been stopped already.
+    pub async fn check_followed(&mut self) -> Result<()> {
+        perform!(self.operation, async {
+            let consumers = Changes::of(&self.operation.worker).load_change_settings().await?.consumers;
+            let is_followed = consumers.keys().any(|name| name.starts_with(STANDBY_CONSUMER));
+            if is_followed || self.operation.worker.cluster_mode().await?.kind == ModeKind::Stopped {
+                return Ok(());
+            }
+            Err(Cause::new(Code::IllegalOperation, "no standby follows this cluster, so it has none to hand over to"))
+        })
+    }
+
     /// Comes before each drop that a stopped source takes. The first stores the time, by which a standby that has yet to drain the source
     /// tells these drops from its applications'.
     pub async fn note_emptying(&mut self, stopped: ClusterMode) -> Result<()> {
@@ -184,16 +207,24 @@ impl AdminCommand<'_> {
         })
     }
 
-    /// A number that rises whenever a group is lost, or has an old disk vouched for. A standby then lacks some of what it had applied.
+    /// A number that changes whenever a group is lost, or has an old disk vouched for, and never comes back to an earlier value. It waits
+    /// for every group, since a silent one may be about to return on an old disk.
+    ///
+    /// Each vouching begins an era whose terms are above those of all before it. The catalog notes that before any range leaves the group, so
+    /// the number outlives the group. An old disk of the catalog forgets notes, but brings a later era of its own.
     pub async fn count_damage(&mut self) -> Result<u64> {
         perform!(self.operation, async {
             let worker = &self.operation.worker;
             let groups = Vec::from_iter(worker.load_groups().await?.iter().map(|it| it.id).chain([GroupId::CATALOG]));
-            // Their answers give their terms. One that is silent is judged by the last that this router has heard.
-            let probes = worker.call_each(&groups, |_| request::FreshnessProbe).all();
-            worker.until(worker.now().instant + Duration::from_secs(1), pin!(probes)).await;
+            // Their answers give their terms.
+            worker.call_each(&groups, |_| request::FreshnessProbe).all().await?;
+            let mut terms = Ddl::of(worker).reconciled_terms().await?;
+            for group in groups {
+                let noted = terms.entry(GroupEntry::name_of(group)).or_default();
+                *noted = worker.term(group).max(*noted);
+            }
             let losses: u32 = worker.directory().losses().iter().map(|(_, count)| count).sum();
-            Ok(u64::from(losses) + groups.iter().map(|&group| worker.term(group).0 / Term::ERA_GAP).sum::<u64>())
+            Ok(u64::from(losses) + terms.values().map(|term| term.0 / Term::ERA_GAP).sum::<u64>())
         })
     }
 
@@ -222,21 +253,24 @@ impl AdminCommand<'_> {
                 let target = Target { query: Query { filter, sort: None, hint: None }, only: None };
                 changes.push(Change::Delete { target, image: false });
             }
+            let mut successors = Vec::new();
             for record in kept.iter().map(|it| trusted(it)) {
                 let mut filter = rawdoc! { "_id": checked(record.get_str("_id")?)? };
-                record
-                    .get_i64("step")
-                    .into_iter()
-                    .for_each(|step| filter.append(cstr!("step"), step.saturating_sub(1)));
+                let step = record.get_i64("step").ok();
+                step.into_iter().for_each(|step| filter.append(cstr!("step"), step.saturating_sub(1)));
+                successors.extend(step.filter(|&step| step > 0).map(|_| changes.len()));
                 changes.push(upsert(filter, record.to_owned()));
             }
-            for result in self.operation.write_catalog_as(Writer::Follower(follower), Settings, changes).await? {
-                Applied::from_result(result).map_err(|cause| match cause.code {
-                    Code::DuplicateKey => {
-                        Cause::new(Code::FollowerFenced, "the standby is not at the step before this")
-                    }
-                    _ => cause,
-                })?;
+            let out_of_step = || Cause::new(Code::FollowerFenced, "the standby is not at the step before this");
+            let results = self.operation.write_catalog_as(Writer::Follower(follower), Settings, changes).await?;
+            for (place, result) in results.into_iter().enumerate() {
+                // A vouched catalog may have forgotten the step before, with all the other records.
+                let is_new = matches!(result, StatementResult::Done { upserted_id: Some(_), .. });
+                match Applied::from_result(result) {
+                    Err(cause) if cause.code == Code::DuplicateKey => return Err(out_of_step()),
+                    Ok(_) if is_new && successors.contains(&place) => return Err(out_of_step()),
+                    applied => _ = applied?,
+                }
             }
             Ok(())
         })

@@ -191,7 +191,8 @@ impl Ddl {
         }
         let entry = self.with_losses(entry);
         let _admitted = self.admit_growth(dropped, &entry).await?;
-        Ok(self.store_entry(&entry).await?.then_some(entry))
+        // Whichever command asks, a collection is the source's to make.
+        Ok(Self::of(&self.writing_for_someone()).store_entry(&entry).await?.then_some(entry))
     }
 
     /// For a name that has no receipts to pass on. If the group misses this, sharding the collection merely takes longer.

@@ -92,7 +92,8 @@ impl DdlCommand<'_> {
                 let message = format!("{namespace} or its database was changed during $out, and has not been replaced");
                 Err(Cause::new(Code(125), message))
             };
-            worker.rename_if(&temporary.1, namespace, check).await
+            worker.rename_if(&temporary.1, namespace, check).await?;
+            worker.confirm_definition().await
         };
         Ok(self.change(namespace, replace).await?)
     }

@@ -19,7 +19,7 @@ impl Repair for Routing {
     }
 
     async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
-        Ddl::of(&self.writing_for_someone()).create_for_write(namespace, stage).await
+        Ddl::of(self).create_for_write(namespace, stage).await
     }
 
     async fn await_creator(&self, route: &Route, asker: Option<SessionId>) -> Result<(), Cause> {
@@ -59,7 +59,7 @@ impl Repair for Routing {
     }
 
     async fn create_in_vacancy(&self, dropped: &CollectionEntry) -> Result<(), Cause> {
-        Ddl::of(&self.writing_for_someone()).create_over(dropped, &Ok).await.map(drop)
+        Ddl::of(self).create_over(dropped, &Ok).await.map(drop)
     }
 
     async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {

@@ -13,7 +13,7 @@ impl Routing {
         self.on(Terms { writer: Some(writer), ..self.terms.clone() })
     }
 
-    /// For what any write may do in passing, such as creating its collection.
+    /// For a change that is always the source's to make. Unless a follower has been named, it is a client's.
     pub(crate) fn writing_for_someone(&self) -> Self {
         self.writing_as(self.writer().unwrap_or(Writer::Client))
     }
@@ -27,6 +27,12 @@ impl Routing {
             return Ok(ClusterMode::default());
         }
         self.call(GroupId::CATALOG, request::ChangeMode::default(), None).await
+    }
+
+    /// Comes between a change of a definition and its acknowledgement. Any router may finish one that has been begun, and may have done so
+    /// after the writes were stopped, which is too late for the standby.
+    pub(crate) async fn confirm_definition(&self) -> Result<(), Cause> {
+        self.cluster_mode().await?.admit(self.writer().unwrap_or(Writer::Client))
     }
 
     /// For a commit that a group has refused for its mode. If the cluster has been stopped, no rerun could succeed, and this gives the error.
@@ -48,11 +54,13 @@ impl Routing {
         loop {
             let listed = self.load_groups().await?;
             let groups = Vec::from_iter(listed.iter().map(|group| group.id).chain([GroupId::CATALOG]));
-            let (mut calls, mut latest) =
-                (self.call_each(&groups, |_| request::ChangeMode { to, only_from: None }), to);
+            let mut calls = self.call_each(&groups, |_| request::ChangeMode { to, only_from: None });
+            let (mut latest, mut outcome) = (to, Ok(()));
+            // One that fails must not keep a stop from the others.
             while let Some((_, held)) = calls.next().await {
-                latest = std::cmp::max_by_key(latest, held?, |mode| mode.serial);
+                outcome = outcome.and(held.map(|held| latest = std::cmp::max_by_key(latest, held, |mode| mode.serial)));
             }
+            outcome?;
             if std::mem::replace(&mut to, latest) == latest {
                 return Ok(to);
             }

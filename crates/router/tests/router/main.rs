@@ -44,6 +44,7 @@ mod medley;
 mod memberships;
 mod memory;
 mod missing;
+mod modes;
 mod moves;
 mod numbers;
 mod one_round;

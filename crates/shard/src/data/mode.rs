@@ -3,10 +3,11 @@
 //! Invariant: a request is judged each time that it runs, and the mode is a row like any other. So whatever the old mode let through
 //! comes before the new one in the log.
 
-use waybill_protocol::{Change, ClusterMode, STAGING_DATABASE, Write, Writer, request};
+use waybill_document::Error;
+use waybill_protocol::{Change, ClusterMode, Failure, ModeKind, STAGING_DATABASE, Write, Writer, request};
 use waybill_storage::{Store, StoreError, Table};
 
-use crate::base::halt::{Result, decode_row};
+use crate::base::halt::{Halt, Result, decode_row};
 use crate::base::keys;
 use crate::data::Data;
 use crate::data::collections::CollectionState;
@@ -39,6 +40,22 @@ impl Data {
             _ if self.mode.is_writable() || self.is_nobodys(write, collection) => Ok(()),
             _ => Ok(self.mode.admit(Writer::Client)?),
         }
+    }
+
+    /// As `admit_writer`, for each statement outside a transaction. A stop may cut a batch in two, and its client must learn which part
+    /// was made. So a stopped group gives each statement its own refusal. That needs no receipt, since no later copy can succeed here.
+    #[inline]
+    pub(crate) fn judge_statement(&self, write: &Write, collection: &CollectionState) -> Result<Option<Error>> {
+        match self.admit_writer(write, collection) {
+            Err(Halt::Fail(Failure::Error(error))) if self.is_stopped() && !collection.id().is_system() => {
+                Ok(Some(error))
+            }
+            outcome => outcome.map(|()| None),
+        }
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.mode.kind == ModeKind::Stopped
     }
 
     /// Whether it is the routers' own upkeep, a read that would lock, or part of a copy that no client can see yet.

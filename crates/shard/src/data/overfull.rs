@@ -26,6 +26,16 @@ impl Overfull {
         self.ids.contains(&id)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+
+    /// Their evictions are left to their next inserts.
+    pub(crate) fn clear(&mut self, log: &mut Log) {
+        self.ids.clear();
+        self.save(log);
+    }
+
     pub(crate) fn add(&mut self, log: &mut Log, id: CollectionId) {
         if self.ids.insert(id) {
             self.save(log);

@@ -37,7 +37,7 @@ use crate::migration::Migrations;
 use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed};
 
-const TRIMMING_PAUSE: Duration = Duration::from_millis(2);
+pub(super) const TRIMMING_PAUSE: Duration = Duration::from_millis(2);
 /// Far longer than a sweep waits for its next slice.
 const SPELL: Duration = Duration::from_millis(250);
 

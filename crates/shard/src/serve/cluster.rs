@@ -6,13 +6,14 @@ use waybill_protocol::{
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result};
-use crate::base::wait::Progress;
+use crate::base::wait::{Progress, Wait};
 use crate::data::{Data, known_groups, restores, version};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::log::safety::Safety;
 use crate::migration::Migrations;
+use crate::serve::capped::TRIMMING_PAUSE;
 use crate::serve::spanning;
 use crate::txn::{Transactions, Waiters, one_round};
 
@@ -42,6 +43,13 @@ pub(super) fn serve_cluster(
         ClusterRequest::ChangeMode(request) => {
             if data.change_mode(log, request) {
                 txns.abort_all_open(env, log, waiters, AbortReason::ModeChanged);
+            }
+            // An insert from before the stop still makes its room, and the standby is drained only after this answer.
+            if request.to == data.mode() && data.is_stopped() && !data.overfull().is_empty() {
+                if !env.disk_full() {
+                    return Err(Wait::Until(env.now().instant + TRIMMING_PAUSE).into());
+                }
+                data.overfull_mut().clear(log);
             }
             (Reply::Mode(data.mode()), Safety::Fresh)
         }

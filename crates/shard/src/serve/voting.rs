@@ -194,7 +194,7 @@ fn grounds_to_refuse(
     };
     if data.closed() {
         return Ok(Some(AbortReason::GroupClosed));
-    } else if data.mode().kind == waybill_protocol::ModeKind::Stopped {
+    } else if data.is_stopped() {
         // A group that was sent no statements would give the commit a time beyond the last that the standby drains to.
         return Ok(Some(AbortReason::ModeChanged));
     } else if reason.is_none() && migrations.pins_are_astray(env, data, txns, prepare, &pinned(prepare)) {

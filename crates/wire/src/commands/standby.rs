@@ -9,21 +9,12 @@ use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{ClusterMode, Document, ModeKind, Writer};
 use waybill_router::{Operation, Result, SourceChange, SourceChangeKind};
 
-use super::{Command, Kind};
 use crate::call::{Call, writable};
 
-/// Whether the command changes something that a standby has from its source.
-pub(crate) fn defines(command: &Command) -> bool {
-    let name = command.name;
-    command.kind == Kind::Other
-        && (matches!(name, "create" | "drop" | "dropDatabase" | "renameCollection" | "collMod" | "shardCollection")
-            || matches!(name, "createIndexes" | "dropIndexes" | "restoreOutcomes" | "forgetUnknownOutcomes")
-            || name == "refineCollectionShardKey"
-            || name.ends_with("ErasedOutcomes")
-            || (name.contains("User") || name.contains("Role")) && !name.ends_with("Info"))
-}
+const ROOTS_ALONE: [Action; 2] = [Action::Restore, Action::Test];
 
-/// Runs such a command for whoever has sent it. The catalog's group refuses each of its writes, unless the mode admits that writer.
+/// Runs a command that changes `Changes::Definitions`, for whoever has sent it. The catalog's group refuses each of its writes, unless the
+/// mode admits that writer.
 pub(crate) async fn define(
     handler: for<'a> fn(&'a mut Call<'_>, &'a mut Operation) -> LocalBoxFuture<'a, Result<()>>,
     call: &mut Call<'_>,
@@ -34,8 +25,9 @@ pub(crate) async fn define(
         operation.admin().write_as(Writer::Follower(follower));
         return handler(call, operation).await;
     }
-    // This is how a cluster that has handed over is emptied, to follow its successor.
+    // This is how a cluster that has handed over is emptied, to follow its successor. An application's drop must go to that one.
     if call.name == "dropDatabase"
+        && call.require(|user| user.may_on_cluster(Action::Restore)).is_ok()
         && let mode @ ClusterMode { kind: ModeKind::Stopped, .. } = operation.admin().current_mode().await?
     {
         operation.admin().note_emptying(mode).await?;
@@ -43,9 +35,8 @@ pub(crate) async fn define(
     }
     operation.admin().write_as(Writer::Client);
     handler(call, operation).await?;
-    // Another router may have finished the change after the writes were stopped, and so too late for the standby.
     if !call.options.in_transaction {
-        operation.admin().current_mode().await?.admit(Writer::Client)?;
+        operation.admin().confirm_definition().await?;
     }
     Ok(())
 }
@@ -72,7 +63,8 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
 }
 
 /// `{changeClusterMode: "standby", from, serial}` has every group take that mode, or `promoting`, `writable` or `stopped`, if the present
-/// one's serial is `from`. The new `serial` is higher, and is what a follower's commands must then carry.
+/// one's serial is `from`. The new `serial` is higher, and is what a follower's commands must then carry. Only `root` can stop a cluster
+/// that no standby follows.
 pub(super) async fn change_mode(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let kind = ModeKind::named(call.subject()?)
         .ok_or_else(|| bad("the modes are writable, standby, promoting and stopped"))?;
@@ -81,6 +73,11 @@ pub(super) async fn change_mode(call: &mut Call<'_>, operation: &mut Operation) 
     // The rest of the range is kept for later changes, whatever this client has chosen.
     if serial <= from || serial - from > i64::MAX.cast_unsigned() / 32 {
         return Err(bad("'serial' must be above 'from', and not by far").into());
+    }
+    // A stop is for good. Without a standby it is as grave as dropping every database, and takes all that only `root` has.
+    let is_root = call.require(|user| ROOTS_ALONE.iter().all(|&action| user.may_on_cluster(action))).is_ok();
+    if kind == ModeKind::Stopped && !is_root {
+        operation.admin().check_followed().await?;
     }
     operation.admin().change_cluster_mode(from, ClusterMode { serial, kind }).await
 }

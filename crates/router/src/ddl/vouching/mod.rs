@@ -26,6 +26,8 @@ use super::{Chore, Ddl, HOLDINGS_PER_PAGE};
 use crate::error::Cause;
 use crate::runtime::lock;
 
+/// With a group's name, the `_id` of the catalog's note that it has been reconciled.
+const NOTE: &str = "reconciled.";
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Above any that a route can have.
@@ -75,6 +77,17 @@ impl Ddl {
         }
     }
 
+    /// By name, a term of the last era in which each group was reconciled. Those that have since been removed are here too.
+    pub(crate) async fn reconciled_terms(&self) -> Result<BTreeMap<String, Term>, Cause> {
+        let range = rawdoc! { "$gt": NOTE, "$lt": format!("{NOTE}\u{10FFFF}") };
+        let mut terms = BTreeMap::new();
+        for note in self.read_catalog(Counters, rawdoc! { "_id": range }).await? {
+            let (id, term) = (trusted(&note).get_str("_id")?, trusted(&note).get_i64("term")?);
+            terms.insert(id[NOTE.len()..].to_owned(), Term(term.cast_unsigned()));
+        }
+        Ok(terms)
+    }
+
     /// Only one of its present era counts.
     fn reconciliation_of(&self, group: GroupId) -> Option<Reconciliation> {
         let latest = lock(&self.process().reconciliations.0).get(&group).copied().unwrap_or_default();
@@ -85,7 +98,7 @@ impl Ddl {
     async fn reconcile_in(&self, group: GroupId, term: Term) -> Result<Reconciliation, Cause> {
         // This router may know of a group that the catalog has forgotten, as the one that left the note did not.
         self.load_groups().await?;
-        let id = format!("reconciled.{}", GroupEntry::name_of(group));
+        let id = format!("{NOTE}{}", GroupEntry::name_of(group));
         loop {
             let found = self.read_catalog(Counters, rawdoc! { "_id": id.as_str() }).await?;
             let number = |name| found.first().map_or(Ok(0), |note| trusted(note).get_i64(name)).map(i64::cast_unsigned);
