@@ -55,7 +55,7 @@ class Cluster(Launcher):
         """What `cluster status` prints, from the directory or through a router. Its exit code must agree."""
         target = ["--uri", uri] if uri else ["--dir", self.directory]
         done = subprocess.run([self.binary, "cluster", "status", *target], capture_output=True, text=True, timeout=60, check=False)
-        is_out = any(words in done.stdout for words in ("NO PRIMARY", "NO ROOM FOR WRITES", "REFUSED BY ROUTERS"))
+        is_out = any(words in done.stdout for words in ("NO PRIMARY", "NO ROOM FOR WRITES", "REFUSED BY ROUTERS", "HANDED OVER"))
         assert done.returncode == (3 if is_out else 0), done
         return done.stdout
 

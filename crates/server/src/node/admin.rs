@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub disk_full: bool,
     /// A primary whose own disk, or too many of whose secondaries' disks, are full.
     pub refuses_writes: bool,
+    /// The primary of a cluster that has handed over to its standby.
+    pub stopped: bool,
     /// A secondary that did catch up, and has since been cut off or left behind.
     pub fallen_behind: bool,
     /// Routers' threads that reach it only through another member.
@@ -226,7 +228,7 @@ fn readiness(core: &Core, may_explain: bool) -> Response {
 }
 
 pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
-    let waybill_node::NodeStatus { replica, prepared, relayed_links, .. } = status;
+    let waybill_node::NodeStatus { replica, prepared, relayed_links, shard, .. } = status;
     let is_out_of_reach = relayed_links > 0 && replica.state == State::Primary;
     NodeStatus {
         state: match replica.state {
@@ -251,6 +253,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         log_bytes: replica.log_bytes,
         disk_full: replica.disk_full,
         refuses_writes: replica.refuses_writes,
+        stopped: shard.is_some_and(|shard| shard.is_stopped),
         fallen_behind: replica.fallen_behind,
         relayed_links: relayed_links as u64,
     }

@@ -16,6 +16,8 @@ pub struct ShardStatus {
     /// Of the changes that are kept for change streams.
     #[serde(default)]
     pub change_bytes: u64,
+    /// The cluster has handed over to its standby.
+    pub is_stopped: bool,
     pub counters: ShardCounters,
 }
 

@@ -59,15 +59,16 @@ pub(super) fn verdict<'a>(
     if sentences.is_empty() {
         sentences.push("Every group has a primary, and all its members.".to_owned());
     }
-    let takes_writes = |members: &Vec<_>| primary(members).is_some_and(|primary| !primary.refuses_writes);
+    let takes_writes = |members: &Vec<_>| primary(members).is_some_and(|it| !it.refuses_writes && !it.stopped);
     Verdict { text: sentences.join(" "), is_serving: refusals.is_empty() && groups.values().all(takes_writes) }
 }
 
 type Symptom = fn(&[&NodeStatus]) -> bool;
 
-const TROUBLES: [(&str, Symptom); 5] = [
+const TROUBLES: [(&str, Symptom); 6] = [
     ("NO PRIMARY", |members| primary(members).is_none()),
     ("NO ROOM FOR WRITES", |members| primary(members).is_some_and(|primary| primary.refuses_writes)),
+    ("HANDED OVER TO ITS STANDBY, and read-only for good", |members| primary(members).is_some_and(|it| it.stopped)),
     ("Serving, but short of a member", |members| {
         primary(members).is_some() && !members.iter().all(|member| member.is_ready())
     }),

@@ -28,6 +28,7 @@ export function verdict(groups) {
     ["bad", "No primary in", (group) => !primaryOf(group)],
     ["bad", "This router refuses the nodes of", (group) => group.refusal],
     ["bad", "No room for writes in", (group) => primaryOf(group)?.refuses_writes],
+    ["bad", "Handed over to its standby, and read-only for good:", (group) => primaryOf(group)?.stopped],
     ["warn", "Serving, with a member down or catching up in", (group) => toneOf(group) === "warn"],
   ];
   for (const [tone, words, test] of troubles) {
