@@ -21,7 +21,7 @@ use super::install::install;
 use super::reader::{SourceSilent, Step, Steps};
 use super::records::{CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, Source};
 use super::show_time;
-use super::take_over::take_over;
+use super::take_over::{is_source_whole, restate, take_over};
 use super::target::{ModeChange, Standby, Status, count_damage, read_record};
 use crate::backup::snapshot::cluster_id;
 use crate::client::{Client, HISTORY_LOST, Target, code_of, may_pass};
@@ -80,15 +80,25 @@ pub(super) struct SourceLeft;
 #[error("{0}")]
 struct Fatal(&'static str);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Goal {
+    KeepUp,
+    /// For a promotion: apply one round and return. It fails if the source gives nothing for that long.
+    CatchUp {
+        patience: Duration,
+    },
+}
+
 pub(super) struct Follower<'a> {
     pub(super) from: &'a Deployment,
     pub(super) to: &'a Deployment,
     pub(super) source: &'a Source,
     pub(super) pace: Pace,
+    pub(super) goal: Goal,
     pub(super) accepts_source_loss: bool,
     /// The serial of the source's mode, if that has been stopped and is to be drained.
     pub(super) stop_serial: Option<i64>,
-    /// `Promoting` if it is to drain a source that has been stopped, and then return.
+    /// `Promoting` once no other follower may take the standby over.
     pub(super) kind: ModeKind,
     /// Of the mode that it has set.
     pub(super) serial: i64,
@@ -110,8 +120,8 @@ impl FollowArgs {
         let (source, serial) = take_over(&self.from, &mut Client::new(&from, 0)?, &to)?;
         eprintln!("The standby follows {}, as the consumer {}", source.hosts, source.consumer());
         let (pace, accepts_source_loss, kind) = (self.pace, self.accept_source_loss, ModeKind::Standby);
-        Follower { from: &from, to: &to, source: &source, pace, accepts_source_loss, stop_serial: None, kind, serial }
-            .run()
+        let (from, to, source, goal) = (&from, &to, &source, Goal::KeepUp);
+        Follower { from, to, source, pace, goal, accepts_source_loss, stop_serial: None, kind, serial }.run()
     }
 }
 
@@ -132,7 +142,8 @@ impl Follower<'_> {
             if error.is::<Fatal>()
                 || error.is::<SourceLeft>()
                 || code == Some(UNAUTHORIZED)
-                || is_outage && self.kind == ModeKind::Promoting
+                // Until the source has been stopped, a promotion loses nothing by giving up.
+|| self.goal != Goal::KeepUp && (is_outage || self.stop_serial.is_none())
             {
                 return Err(error);
             }
@@ -170,6 +181,7 @@ impl Follower<'_> {
     /// Starts from the standby's records.
     fn follow(&self, needs_copy: &mut bool, has_progressed: &mut bool) -> Result<()> {
         let standby = &mut Standby::join(self.to, 0, self.serial)?;
+        restate(standby, self.source)?;
         let mut held = read_record::<Checkpoint>(&mut standby.client, CHECKPOINT)?;
         if let Some(whole) = held.take_if(|it| it.is_installing) {
             (held, *needs_copy) = (Some(install(standby, self.source, whole)?), false);
@@ -183,7 +195,7 @@ impl Follower<'_> {
             earlier => {
                 ensure!(!self.check_source(client)?.is_being_emptied(), SourceLeft);
                 ensure!(
-                    earlier.as_ref().is_none_or(|it| it.damage.source == damage.source) || self.accepts_source_loss,
+                    self.accepts_source_loss || is_source_whole(standby, earlier.as_ref(), damage)?,
                     Fatal(
                         "the source has lost a group, or had an old disk vouched for, so the standby may hold data that the source \
                          lacks. It is kept as it is. Promote it, or give --accept-source-loss to replace it by a new copy"
@@ -204,9 +216,10 @@ impl Follower<'_> {
         let steps = Steps::start(self.from, self.source.consumer(), first, period);
         let (mut reported, mut has_reached) = ((Instant::now(), 0), false);
         let source = &mut Client::new(self.from, 0)?;
+        let patience = if let Goal::CatchUp { patience } = self.goal { patience } else { SOURCE_PATIENCE };
         loop {
-            let mut step = match steps.next(SOURCE_PATIENCE) {
-                Err(error) if error.is::<SourceSilent>() && self.kind == ModeKind::Standby => {
+            let mut step = match steps.next(patience) {
+                Err(error) if error.is::<SourceSilent>() && self.goal == Goal::KeepUp => {
                     eprintln!("warning: the standby is falling behind: {error}");
                     applier.merge_outcomes()?;
                     let is_ours = Status::fetch(&mut applier.standby().client)?.serial == self.serial;
@@ -222,7 +235,7 @@ impl Follower<'_> {
             let Checkpoint { position, reached, damage, .. } = applier.checkpoint().clone();
             steps.note_applied(position.time);
             *has_progressed |= ends_round;
-            if ends_round && self.kind == ModeKind::Promoting {
+            if ends_round && self.goal != Goal::KeepUp {
                 return Ok(());
             } else if ends_round && !std::mem::replace(&mut has_reached, true) {
                 eprintln!("Following: the standby has reached {}", show_time(position.time, position.date));

@@ -13,6 +13,7 @@ mod definitions;
 mod events;
 mod follow;
 mod install;
+mod old_source;
 mod outcomes;
 mod promote;
 mod reader;

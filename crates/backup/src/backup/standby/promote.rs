@@ -1,39 +1,37 @@
 //! `waybill standby promote`.
 //!
+//! Invariant: the standby is opened without a full drain only if nothing of the source answers, or with `--without-source`. A source that is
+//! whole is stopped only once the standby has shown that it can take the rest. `model/promotion.rs` checks both.
+//!
 //! Invariant: the checkpoint that it prints is read after every group has fenced the follower. A batch that was only open has been aborted by
 //! then, and the read waits for the outcome of one that was prepared. Any step may be repeated, so it can be run again after a crash.
 
-use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::mpsc;
-use std::thread;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use bson::rawdoc;
+use anyhow::{Context, Result, bail, ensure};
+use bson::{Timestamp, rawdoc};
 use serde_json::json;
-use waybill_client::{Deployment, NoServer};
+use waybill_client::Deployment;
 use waybill_document::Code;
 use waybill_protocol::ModeKind;
 
 use super::applier::Applier;
-use super::follow::{Follower, Pace, ROUTER_SILENCE_MAX, SourceLeft};
+use super::follow::{Follower, Goal, Pace, ROUTER_SILENCE_MAX};
 use super::install::{drop_parts, install};
-use super::reader::SourceSilent;
+use super::old_source::{OldSource, PartlySilent, Standing, TOO_FAR_BEHIND};
 use super::records::{CHECKPOINT, Checkpoint, Followed, Position, SOURCE, Source};
 use super::target::{ModeChange, Standby, Status, count_damage, read_record, read_records, spread_mode};
 use super::{add_time, show_time};
-use crate::backup::snapshot::{cluster_id, pick_time};
-use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of, may_pass};
+use crate::client::{ADMIN, Client, Target, code_of, documents};
 use crate::definition::{Definition, is_named_by_out, list_databases, list_names};
-use crate::feed::FeedList;
 
-/// For a source to answer at all; and then for all its groups to stop. It outlasts an election there, and leaves time to open within 10 s.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
-const STOP_PATIENCE: Duration = Duration::from_secs(4);
-/// With `--planned`, in place of each.
-const PLANNED_PATIENCE: Duration = Duration::from_secs(60);
-const DIAL_PATIENCE: Duration = Duration::from_secs(1);
-const WITHOUT_SOURCE: &str = "--without-source promotes all the same, and leaves the source taking writes";
+/// If the checkpoint stands still for this long, the promotion does the follower's work.
+const STANDSTILL: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const NOT_DRAINED: &str = "the source answers, but was not stopped and drained (--without-source promotes all the same, and you must \
+                           then see that no client reaches the source)";
+const DAMAGED: &str = "lost a group, or had an old disk vouched for, so it holds some transactions in part";
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
@@ -45,7 +43,7 @@ pub struct PromoteArgs {
     /// Fail, and do not open the standby, unless the source can be stopped and drained
     #[arg(long, conflicts_with = "without_source")]
     planned: bool,
-    /// Do not try to reach the source. You must see that it takes no more writes
+    /// Do not try to reach the source, or to stop it. You must see that it takes no more writes
     #[arg(long)]
     without_source: bool,
     /// Open the standby though it has itself lost a group, or had an old disk vouched for, since it was copied
@@ -56,20 +54,19 @@ pub struct PromoteArgs {
     json: bool,
 }
 
-/// How far the thread that stops the source has come.
-enum Stopping {
-    Answered,
-    /// With the serial of its mode.
-    Stopped(Deployment, i64),
-    /// It is as good as gone, for this reason.
-    Unavailable(anyhow::Error),
+/// One run of the command.
+struct Promotion<'a> {
+    args: &'a PromoteArgs,
+    to: &'a Deployment,
+    client: &'a mut Client,
+    source: &'a Source,
 }
 
 impl PromoteArgs {
     pub(super) fn run(self) -> Result<()> {
-        let to = self.target.connect_patiently()?;
+        let to = &self.target.connect_patiently()?;
         to.limit_silence(ROUTER_SILENCE_MAX);
-        let client = &mut Client::new(&to, 0)?;
+        let client = &mut Client::new(to, 0)?;
         let status = Status::fetch(client)?;
         ensure!(
             status.is_standby() || status.state == "promoted",
@@ -77,120 +74,26 @@ impl PromoteArgs {
         );
         let no_copy = "this standby holds no whole copy yet, so it has no time to be opened at; nothing was changed";
         ensure!(status.consistent_time.is_some(), no_copy);
-        let source: Source = read_record(client, SOURCE)?.context(no_copy)?;
+        let source: &Source = &read_record(client, SOURCE)?.context(no_copy)?;
         let mut checkpoint: Checkpoint = read_record(client, CHECKPOINT)?.context(no_copy)?;
+        let (mut promotion, mut drained) = (Promotion { args: &self, to, client, source }, None);
         if status.is_standby() {
             let unfinished = "the standby has NOT been opened; run this again";
-            checkpoint = self.promote(&to, client, &status, &source, &checkpoint).context(unfinished)?;
+            (checkpoint, drained) = promotion.open(&status, &checkpoint).context(unfinished)?;
         } else {
-            spread_mode(client, &status)?;
+            spread_mode(promotion.client, &status)?;
+        }
+        // Opening it waits for every group, and one may have come back on an old disk meanwhile.
+        if !promotion.may_be_opened(&checkpoint)? {
+            ensure!(!status.is_standby(), "the standby is open, but has just {DAMAGED}");
+            eprintln!("warning: since it was copied, this cluster has {DAMAGED}");
         }
         self.report(&checkpoint);
-        clear_up(&to, &source, &checkpoint).unwrap_or_else(|error| eprintln!("warning: cannot clear up: {error:#}"));
-        Ok(())
-    }
-
-    /// `seen` is from before the follower was fenced.
-    fn promote(
-        &self,
-        to: &Deployment,
-        client: &mut Client,
-        status: &Status,
-        source: &Source,
-        seen: &Checkpoint,
-    ) -> Result<Checkpoint> {
-        ensure!(
-            self.accept_data_loss || seen.promoted || count_damage(client)? == seen.damage.standby,
-            "the standby has lost a group, or had an old disk vouched for, so it holds some transactions in part. Let \
-             `waybill standby follow` copy it again, or give --accept-data-loss"
-        );
-        let can_drain = status.state != "copying" || seen.is_installing;
-        let mut stopped = None;
-        if !self.without_source && !seen.promoted {
-            // Stopping the source cannot be undone, so every group of the standby must first show that it can take a new mode.
-            let latest = Status::fetch(client)?;
-            spread_mode(client, &latest)?;
-            stopped = self.stop_source(source, seen, can_drain)?;
+        clear_up(to, source, &checkpoint).unwrap_or_else(|error| eprintln!("warning: cannot clear up: {error:#}"));
+        drained.into_iter().for_each(|old| old.release_changes(source.consumer()));
+        if !status.is_standby() && !checkpoint.is_drained && !self.without_source {
+            promotion.stop_returned().context("the standby is open, but the old source answers and was not stopped")?;
         }
-        let mut serial = fence_follower(client)?;
-        let mut is_drained = false;
-        if let Some((from, stop_serial)) = &stopped {
-            eprintln!("The source's writes have been stopped for good. Draining");
-            let (pace, kind) = (Pace::DEFAULT, ModeKind::Promoting);
-            let mut follower = Follower {
-                from,
-                to,
-                source,
-                pace,
-                accepts_source_loss: false,
-                stop_serial: Some(*stop_serial),
-                kind,
-                serial,
-            };
-            match follower.run() {
-                Ok(()) => (serial, is_drained) = (follower.serial, true),
-                Err(error) if error.is::<SourceSilent>() || error.is::<SourceLeft>() => {
-                    self.go_without(error)?;
-                    serial = fence_follower(client)?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-
-        let standby = &mut Standby::join(to, 0, serial)?;
-        let mut checkpoint: Checkpoint =
-            read_record(&mut standby.client, CHECKPOINT)?.context("its checkpoint has gone")?;
-        if checkpoint.is_installing {
-            checkpoint = install(standby, source, checkpoint)?;
-        }
-        if !checkpoint.promoted {
-            if checkpoint.defining.is_some() {
-                drop_unrecorded_outputs(&mut standby.client, &checkpoint)?;
-            }
-            let mut applier = Applier::new(standby, source, checkpoint)?;
-            applier.seal(is_drained)?;
-            checkpoint = applier.checkpoint().clone();
-        }
-        if checkpoint.is_drained {
-            standby.client.change(ADMIN, &rawdoc! {"forgetUnknownOutcomes": 1, "backupTime": source.began})?;
-        }
-        ModeChange::new(ModeKind::Writable, serial).make(client)?;
-        if let Some((from, _)) = stopped.filter(|_| is_drained) {
-            release_changes(from, source.consumer());
-        }
-        Ok(checkpoint)
-    }
-
-    /// Nothing if it cannot be reached. It fails if the source is there, and would go on taking writes.
-    fn stop_source(&self, source: &Source, seen: &Checkpoint, can_drain: bool) -> Result<Option<(Deployment, i64)>> {
-        let (sender, news) = mpsc::channel();
-        let (uri, source, position) =
-            (self.from.clone().unwrap_or(source.uri.clone()), source.clone(), seen.position.clone());
-        // It is not joined: it may wait minutes for a source that is gone.
-        thread::spawn(move || {
-            let answered = || _ = sender.send(Ok(Stopping::Answered));
-            _ = sender.send(stop(&uri, &source, Some(&position).filter(|_| can_drain), answered));
-        });
-        let mut waits =
-            [(ANSWER_PATIENCE, "it does not answer"), (STOP_PATIENCE, "some of its groups do not answer")].into_iter();
-        let cause = loop {
-            let Some((patience, silence)) = waits.next() else { bail!("the source has answered twice") };
-            match news.recv_timeout(if self.planned { PLANNED_PATIENCE } else { patience }) {
-                Ok(Ok(Stopping::Answered)) => {}
-                Ok(Ok(Stopping::Stopped(from, serial))) => return Ok(Some((from, serial))),
-                Ok(Ok(Stopping::Unavailable(cause))) => break cause,
-                Ok(Err(error)) => {
-                    return Err(error.context(format!("the source is up, but was not stopped ({WITHOUT_SOURCE})")));
-                }
-                Err(_) => break anyhow!(silence),
-            }
-        };
-        self.go_without(cause).map(|()| None)
-    }
-
-    fn go_without(&self, cause: anyhow::Error) -> Result<()> {
-        ensure!(!self.planned, "the source cannot be stopped and drained: {cause:#}");
-        eprintln!("warning: going on without the source: {cause:#}");
         Ok(())
     }
 
@@ -212,65 +115,158 @@ impl PromoteArgs {
     }
 }
 
-/// `position` is absent if the standby is being copied again.
-fn stop(uri: &str, source: &Source, position: Option<&Position>, answered: impl Fn()) -> Result<Stopping> {
-    let from = match Target::at(uri).connect() {
-        Err(error) if error.downcast_ref().is_some_and(|it: &NoServer| it.may_pass) || !is_listening(uri) => {
-            return Ok(Stopping::Unavailable(error));
+impl Promotion<'_> {
+    /// `seen` is from before the follower was fenced. It also gives the source, if it has drained that.
+    fn open(&mut self, status: &Status, seen: &Checkpoint) -> Result<(Checkpoint, Option<OldSource>)> {
+        // Once a promotion has begun no follower can copy the standby again, but a drain can.
+        ensure!(
+            status.state == "promoting" || self.may_be_opened(seen)?,
+            "the standby has {DAMAGED}. Let `waybill standby follow` copy it again, or give --accept-data-loss"
+        );
+        let stopped = match self.args.without_source || seen.is_drained {
+            true => None,
+            false => self.stop_source(status, seen)?,
+        };
+        let mut serial = fence_follower(self.client, ModeKind::Promoting)?;
+        if let Some((old, stop_serial)) = &stopped {
+            eprintln!("The source's writes have been stopped for good. Draining");
+            serial = self.catch_up(old, ModeKind::Promoting, serial, Some(*stop_serial)).context(NOT_DRAINED)?;
         }
-        from => from?,
-    };
-    answered();
-    from.limit_silence(DIAL_PATIENCE);
-    let client = &mut Client::new(&from, 0)?;
-    if cluster_id(client)? != source.cluster {
-        return Ok(Stopping::Unavailable(anyhow!("another cluster has its addresses")));
+
+        let standby = &mut Standby::join(self.to, 0, serial)?;
+        let mut checkpoint: Checkpoint =
+            read_record(&mut standby.client, CHECKPOINT)?.context("its checkpoint has gone")?;
+        if checkpoint.is_installing {
+            checkpoint = install(standby, self.source, checkpoint)?;
+        }
+        if !checkpoint.promoted || stopped.is_some() {
+            if checkpoint.defining.is_some() {
+                drop_unrecorded_outputs(&mut standby.client, &checkpoint)?;
+            }
+            let mut applier = Applier::new(standby, self.source, checkpoint)?;
+            applier.seal(stopped.is_some())?;
+            checkpoint = applier.checkpoint().clone();
+        }
+        // Each step above may have waited for a group, until that was vouched for.
+        ensure!(self.may_be_opened(&checkpoint)?, "the standby has {DAMAGED}. To open it so, give --accept-data-loss");
+        if checkpoint.is_drained {
+            standby.client.change(ADMIN, &rawdoc! {"forgetUnknownOutcomes": 1, "backupTime": self.source.began})?;
+        }
+        ModeChange::new(ModeKind::Writable, serial).make(self.client)?;
+        Ok((checkpoint, stopped.map(|(old, _)| old)))
     }
-    let status = Status::fetch(client)?;
-    if status.kind()? == ModeKind::Stopped {
-        return spread_mode(client, &status).map(|()| Stopping::Stopped(from, status.serial));
-    } else if !source.is_served_by(&status)? {
-        return Ok(Stopping::Unavailable(SourceLeft.into()));
+
+    fn may_be_opened(&mut self, checkpoint: &Checkpoint) -> Result<bool> {
+        Ok(self.args.accept_data_loss || count_damage(self.client)? == checkpoint.damage.standby)
     }
-    let behind = "the standby is too far behind to be drained; let `waybill standby follow` copy it again first";
-    let Position { history, time, .. } = position.context(behind)?;
-    let now = pick_time(client)?.0;
-    match FeedList::fetch(client, now, Some((history, *time))) {
-        Err(error) if code_of(&error) == Some(HISTORY_LOST) => return Err(error.context(behind)),
-        listed => _ = listed?,
+
+    /// Gives the source with the serial of its stop, or nothing if it is lost.
+    fn stop_source(&mut self, status: &Status, seen: &Checkpoint) -> Result<Option<(OldSource, i64)>> {
+        // Stopping the source cannot be undone, so every group of the standby must first show that it can take a new mode.
+        let latest = Status::fetch(self.client)?;
+        spread_mode(self.client, &latest)?;
+        let Some((old, standing)) = self.find_source().context(NOT_DRAINED)? else {
+            ensure!(!self.args.planned, "the source cannot be stopped and drained: it does not answer");
+            eprintln!("warning: going on without the source: it does not answer");
+            return Ok(None);
+        };
+        let stop = || match standing {
+            Standing::Serving(of_source) => {
+                ensure!(status.state != "copying" || seen.is_installing, TOO_FAR_BEHIND);
+                self.prove_drainable(&old, seen)?;
+                old.stop(of_source)
+            }
+            Standing::Stopped(of_source) => old.stop(of_source),
+            Standing::Renewed => bail!("it has since been emptied, and has followed another cluster"),
+            Standing::IsTheStandby | Standing::Stranger => bail!("another cluster has its address; give --from"),
+        };
+        let serial = stop().context(NOT_DRAINED)?;
+        Ok(Some((old, serial)))
     }
-    let change = ModeChange::new(ModeKind::Stopped, status.serial);
-    match change.make(client) {
-        Err(error) if may_pass(code_of(&error)) => Ok(Stopping::Unavailable(error)),
-        outcome => outcome.map(|()| Stopping::Stopped(from, change.serial)),
+
+    /// Nothing if it does not answer.
+    fn find_source(&self) -> Result<Option<(OldSource, Standing)>> {
+        let given = self.args.from.as_deref();
+        let Some(old) = OldSource::reach(given, self.source, self.args.planned)? else { return Ok(None) };
+        Ok(match old.standing(self.source)? {
+            // The applications' name for the source has been moved already.
+            Standing::IsTheStandby if given.is_none() => None,
+            standing => Some((old, standing)),
+        })
+    }
+
+    /// For a source that was promoted over, and has come back. One that has been emptied and refilled since is no longer that source.
+    fn stop_returned(&self) -> Result<()> {
+        if let Some((old, Standing::Serving(status) | Standing::Stopped(status))) = self.find_source()? {
+            old.stop(status)?;
+            eprintln!("The old source has come back, and its writes have been stopped for good");
+        }
+        Ok(())
+    }
+
+    /// Brings the standby up to the present while the source still takes writes, so that little is left for after the stop.
+    fn prove_drainable(&mut self, old: &OldSource, seen: &Checkpoint) -> Result<()> {
+        check_room(self.client)?;
+        match old.check_history(&seen.position) {
+            // The operator has given such a source up, and its other groups must not go on without the standby.
+            Err(error) if error.is::<PartlySilent>() && !self.args.planned => Ok(()),
+            now => self.reach(old, now?).and_then(|()| check_room(self.client)),
+        }
+    }
+
+    /// It leaves the work to a follower that is making progress, since one that is fenced may be started again at once.
+    fn reach(&mut self, old: &OldSource, time: Timestamp) -> Result<()> {
+        let (mut standstill, mut last) = (STANDSTILL + 2 * old.login_time, (None, Instant::now()));
+        loop {
+            let status = Status::fetch(self.client)?;
+            ensure!(status.is_standby(), "someone else has opened the standby");
+            if status.consistent_time >= Some(time) {
+                return Ok(());
+            } else if status.consistent_time != last.0 {
+                last = (status.consistent_time, Instant::now());
+            } else if last.1.elapsed() >= standstill {
+                let serial = fence_follower(self.client, status.kind()?)?;
+                match self.catch_up(old, status.kind()?, serial, None) {
+                    Err(error) if code_of(&error) == Some(Code::FollowerFenced.0) => standstill *= 2,
+                    outcome => _ = outcome.context("the standby cannot catch up")?,
+                }
+                last.1 = Instant::now();
+            }
+            sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Applies one round, in the mode that has this `serial`. Gives the serial that it ends with.
+    fn catch_up(&self, old: &OldSource, kind: ModeKind, serial: i64, stop_serial: Option<i64>) -> Result<i64> {
+        let (from, to, source, pace) = (&old.deployment, self.to, self.source, Pace::DEFAULT);
+        let goal = Goal::CatchUp { patience: old.patience };
+        let mut follower =
+            Follower { from, to, source, pace, goal, accepts_source_loss: false, stop_serial, kind, serial };
+        follower.run().map(|()| follower.serial)
     }
 }
 
-/// For when no login can even be tried, as without a password. A source that is gone must not need one.
-fn is_listening(uri: &str) -> bool {
-    let Ok(hosts) = Deployment::hosts_in(uri) else { return true };
-    let mut addresses = hosts.iter().flat_map(|host| host.to_socket_addrs()).flatten();
-    addresses.any(|address| TcpStream::connect_timeout(&address, DIAL_PATIENCE).is_ok())
+/// A change of mode may use a group's reserve, and a round may bring some groups nothing, so neither shows this.
+fn check_room(client: &mut Client) -> Result<()> {
+    let survey = client.run(ADMIN, &rawdoc! {"clusterStatus": 1})?;
+    for group in documents(&survey, "groups")? {
+        let is_full = documents(group, "members")?.iter().any(|it| it.get_bool("refuses_writes").unwrap_or(false));
+        ensure!(!is_full, "the standby's group {} has no room for writes", group.get_str("name")?);
+    }
+    Ok(())
 }
 
 /// Gives the serial of the new mode. The follower may take the standby over again just before it.
-fn fence_follower(client: &mut Client) -> Result<i64> {
+fn fence_follower(client: &mut Client, kind: ModeKind) -> Result<i64> {
     loop {
-        let change = ModeChange::new(ModeKind::Promoting, Status::fetch(client)?.serial);
+        let status = Status::fetch(client)?;
+        ensure!(status.is_standby(), "someone else has opened the standby");
+        let change = ModeChange::new(kind, status.serial);
         match change.make(client) {
             Err(error) if code_of(&error) == Some(Code::FollowerFenced.0) => {}
             outcome => return outcome.map(|()| change.serial),
         }
     }
-}
-
-/// The old source takes no more writes, so it does no harm if this fails.
-fn release_changes(from: Deployment, consumer: String) {
-    let (sender, released) = mpsc::channel();
-    thread::spawn(move || {
-        sender.send(Client::new(&from, 0).and_then(|mut it| it.run(ADMIN, &rawdoc! {"releaseChanges": consumer})))
-    });
-    _ = released.recv_timeout(DIAL_PATIENCE);
 }
 
 /// The follower may have made the collection of a `$out`, and been fenced before it recorded that. Once the standby is open, such a

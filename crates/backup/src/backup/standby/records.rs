@@ -130,9 +130,8 @@ impl Followed {
 }
 
 impl Source {
-    /// Under this name the source keeps the changes that the standby has yet to apply.
     pub(super) fn consumer(&self) -> String {
-        format!("standby-{}", self.standby)
+        consumer_of(&self.standby)
     }
 
     /// What the names of a copy's collections begin with, in the staging database. That may also hold the source's own.
@@ -143,6 +142,11 @@ impl Source {
     pub(super) fn part_name(&self, copy: &str, id: i64) -> String {
         format!("{}{copy}.{id}", self.parts_prefix())
     }
+}
+
+/// Under this name a source keeps the changes that the standby with that cluster ID has yet to apply.
+pub(super) fn consumer_of(standby: &str) -> String {
+    format!("{}{standby}", waybill_protocol::STANDBY_CONSUMER)
 }
 
 pub(super) fn record(id: &str, content: &impl Serialize) -> Result<RawDocumentBuf> {

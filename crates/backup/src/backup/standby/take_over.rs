@@ -1,21 +1,22 @@
 //! How a follower takes a cluster over.
 //!
-//! Invariant: it takes over only an empty cluster, or a standby of the same source.
+//! Invariant: it takes over only an empty cluster, or a standby of the same source. It makes no cluster writable, unless
+//! it has itself just found that one so.
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::rawdoc;
-use waybill_client::Deployment;
+use waybill_client::{Deployment, without_password};
 use waybill_protocol::ModeKind;
 
 use super::follow::SourceLeft;
 use super::reader::NOT_FINALISED;
-use super::records::{ALL, CHECKPOINT, Checkpoint, SOURCE, Source, record};
+use super::records::{ALL, CHECKPOINT, Checkpoint, Damage, SOURCE, Source, consumer_of, record};
 use super::target::{ModeChange, Standby, Status, read_record};
 use super::users::choose_own;
 use crate::backup::archive::Outline;
 use crate::backup::snapshot::cluster_id;
-use crate::client::{ADMIN, Client};
-use crate::definition::{list_databases, list_names};
+use crate::client::{ADMIN, Client, documents};
+use crate::definition::{STAGING, list_databases, list_names};
 
 /// Gives the serial of the mode that it sets.
 pub(super) fn take_over(uri: &str, from: &mut Client, to: &Deployment) -> Result<(Source, i64)> {
@@ -46,18 +47,62 @@ pub(super) fn take_over(uri: &str, from: &mut Client, to: &Deployment) -> Result
         has_served = read_record::<Source>(from, SOURCE)?.is_some_and(|earlier| earlier.cluster == own_cluster);
     }
 
+    // A vouched catalog may have forgotten whose standby this is. Its source still knows.
+    let has_forgotten = resumed.is_none() && status.is_standby() && holds_changes_for(from, &own_cluster)?;
+    // The standby keeps it, so that a promotion can find the source.
+    let (address, hosts) = (without_password(uri)?, Deployment::hosts_in(uri)?);
+    ensure!(Deployment::hosts_in(&address)? == hosts, "the source's connection string cannot be stored");
+
     let change = ModeChange::to_standby(has_served && resumed.is_none(), status.serial);
     change.make(client).context("nothing was changed")?;
     let mut standby = Standby::join(to, 0, change.serial)?;
+    if resumed.is_none()
+        && !has_forgotten
+        && let Some(namespace) = any_collection(&mut standby.client, |_| true)?
+    {
+        // A client has made it since the router found none.
+        if status.kind()? == ModeKind::Writable {
+            ModeChange::new(ModeKind::Writable, standby.serial).make(&mut standby.client)?;
+        }
+        bail!("this cluster has {namespace}, and only an empty one can become a standby of this source");
+    }
     let mut source = match resumed {
         Some(source) => source,
         None => begin(&mut standby, cluster, own_cluster, has_served, of_source.serial)?,
     };
-    (source.uri, source.hosts) = (without_password(uri), Deployment::hosts_in(uri)?.join(","));
-    standby.keep(&[record(SOURCE, &source)?])?;
-    // The marker comes before any data, so that no transaction of the source's is ever called aborted here.
-    standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": source.began})?;
+    (source.uri, source.hosts) = (address, hosts.join(","));
+    restate(&mut standby, &source)?;
     Ok((source, change.serial))
+}
+
+/// Stores whose standby this is. It is repeated before each copy, since a catalog that was vouched for may have forgotten it.
+pub(super) fn restate(standby: &mut Standby, source: &Source) -> Result<()> {
+    standby.keep(&[record(SOURCE, source)?])?;
+    // The marker comes before any data, so that no transaction of the source's is ever called aborted here.
+    standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": source.began})
+}
+
+/// Whether the source has lost nothing since the standby's data was copied. If a vouched catalog has forgotten when that was, only a
+/// source that has never lost anything will do.
+pub(super) fn is_source_whole(standby: &mut Standby, held: Option<&Checkpoint>, now: Damage) -> Result<bool> {
+    Ok(match held {
+        Some(held) => held.damage.source == now.source,
+        None => now.source == 0 || any_collection(&mut standby.client, |database| database != STAGING)?.is_none(),
+    })
+}
+
+fn any_collection(client: &mut Client, counts: impl Fn(&str) -> bool) -> Result<Option<String>> {
+    for database in list_databases(client)?.into_iter().filter(|database| counts(database)) {
+        if let Some(name) = list_names(client, &database)?.pop() {
+            return Ok(Some(format!("{database}.{name}")));
+        }
+    }
+    Ok(None)
+}
+
+fn holds_changes_for(source: &mut Client, standby: &str) -> Result<bool> {
+    let (status, name) = (source.run(ADMIN, &rawdoc! {"changeStreamStatus": 1})?, consumer_of(standby));
+    Ok(documents(&status, "consumers")?.iter().any(|consumer| consumer.get_str("name").is_ok_and(|it| it == name)))
 }
 
 /// For a cluster that has just become a standby, and so takes no more writes.
@@ -68,13 +113,6 @@ fn begin(
     has_served: bool,
     mode_serial: i64,
 ) -> Result<Source> {
-    let client = &mut standby.client;
-    for database in list_databases(client)? {
-        if let Some(name) = list_names(client, &database)?.pop() {
-            ModeChange::new(ModeKind::Writable, standby.serial).make(client)?;
-            bail!("{database}.{name} has just been made, and only an empty cluster can become a standby");
-        }
-    }
     // The source's record goes first. Without it, a later run comes here again.
     standby.forget(SOURCE, |_| false)?;
     standby.forget(ALL, |_| false)?;
@@ -88,20 +126,4 @@ fn begin(
         began,
         mode_serial,
     })
-}
-
-/// The standby keeps it, so that a promotion can find the source.
-fn without_password(uri: &str) -> String {
-    let (scheme, rest) = uri.split_once("://").unwrap_or(("", uri));
-    match rest.rsplit_once('@') {
-        Some((login, rest)) => format!("{scheme}://{}@{rest}", login.split(':').next().unwrap_or_default()),
-        None => uri.to_owned(),
-    }
-}
-
-#[cfg(test)]
-#[test]
-fn the_stored_address_keeps_all_but_the_password() {
-    assert_eq!(without_password("mongodb://ops:p%40ss:w@a:1,b:2/?tls=true"), "mongodb://ops@a:1,b:2/?tls=true");
-    assert_eq!(without_password("mongodb://a:1/"), "mongodb://a:1/");
 }
