@@ -53,8 +53,6 @@ impl VersionGate {
     pub const RENEWED_INDEXES: Self = Self(32);
     /// A router may tell a group that a read is to do without its locks.
     pub const READ_LOCK_HINTS: Self = Self(32);
-    /// A restored document may be inserted with its keys checked.
-    pub const CHECKED_RESTORES: Self = Self(32);
     /// A primary tells routers how long it has had their requests, and how late new work is.
     pub const TIMINGS: Self = Self(32);
     /// Decisions, their replies and retryable writes' claims may wait for other traffic.
@@ -77,6 +75,8 @@ impl VersionGate {
     pub const REFINED_KEYS: Self = Self(32);
     /// A router tells a new collection's group that its name has no receipts yet.
     pub const NEW_NAMES: Self = Self(32);
+    /// A lost document may be put back only if its `_id` has not been deleted since a time.
+    pub const GUARDED_RESTORES: Self = Self(33);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -3,10 +3,9 @@
 use std::iter::Peekable;
 
 use anyhow::{Context, Result, bail};
-use bson::{RawArray, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::Code;
+use bson::{RawArray, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 
-use super::{Client, Patience, Refusal, UNKNOWN_FIELD, code_of, may_pass};
+use super::{Client, Patience, Refusal, code_of, may_pass};
 
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_DOCUMENTS: usize = 2000;
@@ -34,25 +33,20 @@ impl Client {
         batch: &Batch,
         mode: InsertMode,
     ) -> Result<Vec<(usize, Refusal)>> {
-        self.insert_sharing(names, batch, mode, None)
+        self.insert_sharing(names, batch, mode, None, None)
     }
 
     /// As a restore's `insert`, but the group refuses a prepared key or a collated `_id` that is taken, unless a holder has one of
-    /// the `_id`s in `sharers`. Until an upgrade from format 31 is finalised it cannot, so the caller must have looked too.
+    /// the `_id`s in `sharers`. With `unchanged_since`, so is an `_id` that has been inserted or deleted since then.
     pub(crate) fn insert_beside(
         &mut self,
         names: (&str, &str),
         batch: &Batch,
         mode: InsertMode,
         sharers: &RawArray,
+        unchanged_since: Option<Timestamp>,
     ) -> Result<Vec<(usize, Refusal)>> {
-        let (mode, too_old) = (InsertMode { restores: true, ..mode }, [UNKNOWN_FIELD, Code::CommandNotSupported.0]);
-        match self.insert_sharing(names, batch, mode, Some(sharers)) {
-            Err(error) if code_of(&error).is_some_and(|code| too_old.contains(&code)) => {
-                self.insert(names, batch, mode)
-            }
-            outcome => outcome,
-        }
+        self.insert_sharing(names, batch, InsertMode { restores: true, ..mode }, Some(sharers), unchanged_since)
     }
 
     fn insert_sharing(
@@ -61,6 +55,7 @@ impl Client {
         batch: &Batch,
         InsertMode { ordered, validated, restores }: InsertMode,
         sharers: Option<&RawArray>,
+        unchanged_since: Option<Timestamp>,
     ) -> Result<Vec<(usize, Refusal)>> {
         let mut command = rawdoc! {
             "insert": collection,
@@ -72,6 +67,9 @@ impl Client {
         }
         if let Some(sharers) = sharers {
             command.append(cstr!("sharesKeysWith"), sharers);
+        }
+        if let Some(time) = unchanged_since {
+            command.append(cstr!("unchangedSince"), time);
         }
         // Only if need be, since older versions of MongoDB refuse it.
         if batch.documents.iter().any(|document| has_empty_timestamp(document)) {

@@ -141,7 +141,9 @@ impl Twins {
     ) -> Result<Refusals> {
         let names = (self.database.as_str(), self.collection.as_str());
         let refusals = insert_some(documents, places, |batch| match sharers {
-            Some(sharers) => client.insert_beside(names, batch, self.mode, &RawArrayBuf::from_iter(sharers.values())),
+            Some(sharers) => {
+                client.insert_beside(names, batch, self.mode, &RawArrayBuf::from_iter(sharers.values()), None)
+            }
             None => client.insert(names, batch, self.mode),
         })?;
         self.remember(documents, places, &refusals);

@@ -133,6 +133,7 @@ impl ReadSet {
             Change::Insert(_)
             | Change::InsertTwin(_)
             | Change::InsertBeside { .. }
+            | Change::PutBack { .. }
             | Change::InsertUnmatched { .. }
             | Change::Lock { .. }
             | Change::WriteAs(_)
@@ -186,6 +187,7 @@ pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
         Change::Insert(_)
         | Change::InsertTwin(_)
         | Change::InsertBeside { .. }
+        | Change::PutBack { .. }
         | Change::InsertUnmatched { .. }
         | Change::Reserve(_) => true,
         Change::Fail(_) | Change::Miss | Change::MissTentatively | Change::WriteAs(_) | Change::Replicate(_) => false,

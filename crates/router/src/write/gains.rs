@@ -206,7 +206,8 @@ pub(super) fn inserted_by(change: &Change) -> Option<&Document> {
         Change::Insert(document)
         | Change::InsertTwin(document)
         | Change::InsertUnmatched { document, .. }
-        | Change::InsertBeside { document, .. } => Some(document),
+        | Change::InsertBeside { document, .. }
+        | Change::PutBack { document, .. } => Some(document),
         _ => None,
     }
 }

@@ -307,7 +307,11 @@ fn is_sorted(change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) | Change::Fail(_) | Change::Reserve(_) => false,
         Change::WriteAs(_) | Change::Replicate(_) => false,
-        Change::InsertUnmatched { .. } | Change::InsertBeside { .. } | Change::Miss | Change::MissTentatively => false,
+        Change::InsertUnmatched { .. }
+        | Change::InsertBeside { .. }
+        | Change::PutBack { .. }
+        | Change::Miss
+        | Change::MissTentatively => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.query.sort.is_some()
         }

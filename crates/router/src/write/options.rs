@@ -1,6 +1,6 @@
 //! What a command asks of all its writes.
 
-use waybill_protocol::Document;
+use waybill_protocol::{Change, Document, Timestamp};
 
 use crate::error::Cause;
 use crate::runtime::TimeLimit;
@@ -17,6 +17,8 @@ pub struct WriteOptions {
     pub allows_twins: bool,
     /// `sharesKeysWith`, each as `{_id}`: a twin's other keys are checked, and may be shared only where one of these holds them.
     pub sharers: Option<Vec<Document>>,
+    /// `unchangedSince`: each insert fails if a document with its `_id` has come or gone since this time. It needs `sharers`.
+    pub unchanged_since: Option<Timestamp>,
     /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
     /// find their receipts, and each that has none fails so.
     pub unbound: Option<Cause>,
@@ -24,4 +26,16 @@ pub struct WriteOptions {
     pub is_timed: bool,
     /// See `Operation::count_writes_on_timeout`.
     pub(crate) stop_at: Option<TimeLimit>,
+}
+
+impl WriteOptions {
+    /// The insert that these options ask for.
+    pub(super) fn insert(&self, document: Document) -> Change {
+        match (self.sharers.clone(), self.unchanged_since) {
+            (Some(sharers), Some(since)) => Change::PutBack { document, sharers, since },
+            (Some(sharers), None) => Change::InsertBeside { document, sharers },
+            (None, _) if self.allows_twins => Change::InsertTwin(document),
+            (None, _) => Change::Insert(document),
+        }
+    }
 }

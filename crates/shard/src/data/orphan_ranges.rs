@@ -141,7 +141,8 @@ impl CollectionState {
             Change::Insert(document)
             | Change::InsertTwin(document)
             | Change::InsertUnmatched { document, .. }
-            | Change::InsertBeside { document, .. } => {
+            | Change::InsertBeside { document, .. }
+            | Change::PutBack { document, .. } => {
                 let key = self.shard_key_of(document);
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }

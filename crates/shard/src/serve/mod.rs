@@ -14,6 +14,7 @@ mod explain;
 pub(crate) mod hot;
 mod insert;
 mod locking_read;
+mod put_back;
 mod read;
 mod replicate;
 mod rules;

@@ -41,7 +41,7 @@ impl Provenance {
         match (change, context.attempt) {
             (Change::InsertTwin(_), Some(_)) => Self::Rekeyed,
             (Change::InsertTwin(_), None) => Self::Restored,
-            (Change::InsertBeside { .. }, _) => Self::PutBack,
+            (Change::InsertBeside { .. } | Change::PutBack { .. }, _) => Self::PutBack,
             _ => Self::Written,
         }
     }

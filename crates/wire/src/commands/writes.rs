@@ -34,6 +34,10 @@ pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     operation.write_options.allows_twins = call.allows_twins()?;
     operation.write_options.sharers = sharers(call, operation.write_options.allows_twins)?;
+    operation.write_options.unchanged_since = call.arguments.optional("unchangedSince")?;
+    if operation.write_options.unchanged_since.is_some() && operation.write_options.sharers.is_none() {
+        return Err(Error::new(Code::InvalidOptions, "unchangedSince needs sharesKeysWith").into());
+    }
     write_batch(call, operation, documents.into_iter().map(WriteOp::Insert).collect(), unpacked).await.map(drop)
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use bson::{RawBson, RawDocumentBuf, Timestamp, cstr, rawdoc};
@@ -19,8 +19,6 @@ pub(super) struct Deletions {
     known: BTreeMap<i64, Vec<Deletion>>,
     resume: Option<RawBson>,
     missing_until: Timestamp,
-    /// It has all that were acknowledged before this.
-    complete_at: Option<Instant>,
 }
 
 pub(super) struct Deletion {
@@ -33,7 +31,7 @@ pub(super) struct Deletion {
 impl Deletions {
     pub(super) fn new(after: Timestamp, collections: impl Iterator<Item = i64>) -> Self {
         let known = collections.map(|id| (id, Vec::new())).collect();
-        Self { after, known, resume: None, missing_until: after, complete_at: None }
+        Self { after, known, resume: None, missing_until: after }
     }
 
     pub(super) fn of(&self, loss: &Loss) -> &[Deletion] {
@@ -45,10 +43,10 @@ impl Deletions {
         Some(self.missing_until) <= loss.deletions_kept_from
     }
 
-    /// Learns of all that were acknowledged before `moment`.
-    pub(super) fn catch_up(&mut self, client: &mut Client, moment: Instant) -> Result<()> {
-        let (began, mut goal, mut reached) = (Instant::now(), None, None);
-        while self.complete_at < Some(moment) {
+    /// Learns of all up to the present, and gives that time. The client's later reads are no earlier.
+    pub(super) fn catch_up(&mut self, client: &mut Client) -> Result<Timestamp> {
+        let (mut goal, mut reached) = (None, None);
+        loop {
             let mut command = rawdoc! {"listDeletions": self.after};
             self.resume.iter().for_each(|resume| command.append(cstr!("resume"), resume.as_raw_bson_ref()));
             let reply = client.run(ADMIN, &command)?;
@@ -64,12 +62,12 @@ impl Deletions {
             self.resume = reply.get("resume")?.map(RawBson::from);
             self.missing_until = self.missing_until.max(reply.get_timestamp("missingUntil")?);
             let read_until = reply.get_timestamp("readUntil")?;
-            if read_until > *goal.get_or_insert(reply.get_timestamp("askedAt")?) {
-                self.complete_at = Some(began);
+            let goal = *goal.get_or_insert(reply.get_timestamp("askedAt")?);
+            if read_until > goal {
+                return Ok(goal);
             } else if reached.replace(read_until) == Some(read_until) {
                 sleep(UNDECIDED_PAUSE);
             }
         }
-        Ok(())
     }
 }

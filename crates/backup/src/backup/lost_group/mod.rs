@@ -19,17 +19,17 @@ mod survey;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{RawBsonRef, RawDocument, rawdoc};
 use parking_lot::Mutex;
 use waybill_client::Deployment;
 use waybill_document::{field, show};
+use waybill_protocol::VersionGate;
 
 use self::deletions::Deletions;
 use self::file_progress::FileProgress;
-use self::insertion::{Insertion, Obstacle};
+use self::insertion::{End, Insertion, Try};
 pub(super) use self::kinship::Inventory;
 use self::kinship::Kinship;
 use self::loss::{IN_DOUBT, Loss, REPAIRED};
@@ -82,11 +82,17 @@ pub(super) struct Tally {
 impl<'a> Repair<'a> {
     pub(super) fn run(&self, groups: &[String]) -> Result<()> {
         let client = &mut Client::new(self.deployment, 0)?;
+        let version = client.run(ADMIN, &rawdoc! {"clusterVersion": 1})?.get_i64("version")?;
+        ensure!(
+            VersionGate::GUARDED_RESTORES.is_open_at(version.try_into()?),
+            "nothing was changed: finish the cluster's upgrade, run `waybill cluster finalize`, and repeat this. Until then its groups \
+             cannot keep a restore from undoing a deletion"
+        );
         let (counts, losses) = self.find_losses(client, groups).context("nothing was changed")?;
         let kinship = Kinship::find(client, &self.inventory, &losses).context("nothing was changed")?;
         let plan = self.plan(groups, &counts, &losses, &kinship);
         let mut deletions = Deletions::new(self.manifest.timestamp(), plan.iter().map(|(loss, _)| loss.collection));
-        deletions.catch_up(client, Instant::now()).context("nothing was changed")?;
+        deletions.catch_up(client).context("nothing was changed")?;
         for (loss, _) in plan.iter().filter(|(loss, collection)| !self.files_left(loss, collection).is_empty()) {
             self.check_deletions_known(loss, &deletions).context("nothing was changed")?;
         }
@@ -279,7 +285,7 @@ impl<'a> Repair<'a> {
             let look_up =
                 |batch: Batch, _: &[u64], _| failure.check().and_then(|()| survey.look_up(client, &batch.documents));
             self.each_batch(file, |_, document| survey.concerns(document), look_up)?;
-            survey.learn_of_deletions(client, deletions)
+            survey.learn_of_deletions(client, deletions).map(drop)
         })?;
         self.each_document(collection, |document| survey.note_in_backup(document))
     }
@@ -297,28 +303,31 @@ impl<'a> Repair<'a> {
         let (earlier, mut progress, mut refusals) = (self.progress_of(loss, file), self.progress_of(loss, file), 0);
         let is_left = |place, document: &RawDocument| earlier.is_left(place) && loss.took(document);
         self.each_batch(file, is_left, |found, places, done| {
-            failure.check()?;
-            survey.learn_of_deletions(client, deletions)?;
-            // A group may let go of its history while this runs.
-            self.check_deletions_known(loss, &deletions.lock())?;
-            let (mut batch, mut sent) = (Vec::new(), Vec::new());
-            for (document, &place) in found.documents.into_iter().zip(places) {
-                match survey.judge(&document)? {
-                    Verdict::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
-                    Verdict::WasDeleted => _ = self.tally.deleted.fetch_add(1, Relaxed),
-                    // `name_doubts` will not run again, and this one was not in doubt when it did.
-                    Verdict::InDoubt(doubt) if loss.is_marked(&self.named_mark()) => {
-                        self.tally.problems.report(label(loss, &document), doubt);
-                        loss.raise(client, IN_DOUBT, 1)?;
-                    }
-                    Verdict::InDoubt(_) => {}
-                    Verdict::PutBack | Verdict::PutBackBesideTwin => {
-                        batch.push(document);
-                        sent.push(place);
+            let (mut left, mut refused) = (Vec::from_iter((0..places.len()).map(Try::first)), BTreeSet::new());
+            while !left.is_empty() {
+                failure.check()?;
+                let since = survey.learn_of_deletions(client, deletions)?;
+                // A group may let go of its history while this runs.
+                self.check_deletions_known(loss, &deletions.lock())?;
+                let mut wanted = Vec::new();
+                for next in left {
+                    if self.is_wanted(client, insertion, &found.documents[next.place])? {
+                        wanted.push(next);
                     }
                 }
+                let round = insertion.run(client, &found.documents, wanted, since)?;
+                for (place, end) in round.ended {
+                    match end {
+                        End::Inserted => self.progress.add(1, found.documents[place].as_bytes().len() as u64),
+                        End::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
+                        End::Refused(refusal) => {
+                            self.tally.problems.report(label(loss, &found.documents[place]), refusal);
+                            refused.insert(places[place]);
+                        }
+                    }
+                }
+                left = round.again;
             }
-            let refused = BTreeSet::from_iter(self.insert(client, insertion, &batch)?.into_iter().map(|it| sent[it]));
             refusals += refused.len();
             loss.check_name(client)?;
             progress.note(client, places, &refused, done)
@@ -326,21 +335,25 @@ impl<'a> Repair<'a> {
         Ok(refusals)
     }
 
-    /// Gives the places among `documents` of those that are still not there.
-    fn insert(&self, client: &mut Client, insertion: &Insertion, documents: &[RawDocumentBuf]) -> Result<Vec<usize>> {
-        let (obstacles, mut refused) = (insertion.run(client, documents)?, Vec::new());
-        let bytes = documents.iter().map(|it| it.as_bytes().len() as u64).sum();
-        self.progress.add((documents.len() - obstacles.len()) as u64, bytes);
-        for (place, obstacle) in obstacles {
-            match obstacle {
-                Obstacle::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
-                Obstacle::Refused(refusal) => {
-                    self.tally.problems.report(label(insertion.loss, &documents[place]), refusal);
-                    refused.push(place);
-                }
+    /// Whether it should be put back, by what is known now. If not, it is counted or named.
+    fn is_wanted(
+        &self,
+        client: &mut Client,
+        Insertion { loss, survey, .. }: &Insertion,
+        document: &RawDocument,
+    ) -> Result<bool> {
+        match survey.judge(document)? {
+            Verdict::PutBack | Verdict::PutBackBesideTwin => return Ok(true),
+            Verdict::IsThere => _ = self.tally.kept.fetch_add(1, Relaxed),
+            Verdict::WasDeleted => _ = self.tally.deleted.fetch_add(1, Relaxed),
+            // `name_doubts` will not run again, and this one was not in doubt when it did.
+            Verdict::InDoubt(doubt) if loss.is_marked(&self.named_mark()) => {
+                self.tally.problems.report(label(loss, document), doubt);
+                loss.raise(client, IN_DOUBT, 1)?;
             }
+            Verdict::InDoubt(_) => {}
         }
-        Ok(refused)
+        Ok(false)
     }
 
     /// It reads every file, so it also names those that an interrupted run has passed over.

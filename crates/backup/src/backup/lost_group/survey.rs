@@ -3,7 +3,6 @@
 //! It keeps only the `_id`s that have been deleted, or are not simply where the backup and the loss would leave them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
@@ -81,10 +80,10 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    /// All that have been acknowledged so far.
-    pub(super) fn learn_of_deletions(&self, client: &mut Client, deletions: &Mutex<Deletions>) -> Result<()> {
-        let (moment, mut deletions) = (Instant::now(), deletions.lock());
-        deletions.catch_up(client, moment)?;
+    /// All up to the present, which it gives.
+    pub(super) fn learn_of_deletions(&self, client: &mut Client, deletions: &Mutex<Deletions>) -> Result<Timestamp> {
+        let mut deletions = deletions.lock();
+        let present = deletions.catch_up(client)?;
         let (all, mut noted, pattern) = (deletions.of(self.loss), self.deletions_noted.lock(), &self.loss.shard_key);
         let precedes_a_loss = |time: Timestamp| self.losses.iter().any(|loss| time < loss.time);
         for Deletion { document_key, time, is_in_transaction } in &all[std::mem::replace(&mut *noted, all.len())..] {
@@ -97,7 +96,7 @@ impl<'a> Survey<'a> {
                     && precedes_a_loss(*time),
             });
         }
-        Ok(())
+        Ok(present)
     }
 
     /// For every document of the backup, once all have been looked up.

@@ -11,6 +11,7 @@ use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::Operation;
 use crate::runtime::{TimeLimit, rarely};
 use crate::write::gains::RoundKeys;
+use crate::write::newcomers::Newcomers;
 use crate::write::op::{Applied, WriteOp};
 use crate::write::plan::{Plan, WriteMode, plan};
 use crate::write::send::Round;
@@ -30,6 +31,14 @@ impl Operation {
         let is_spanned = batch.writes.len() > 1 && !route.spanning_indexes().is_empty();
         if one_group && is_unposted && !batch.is_stopped && (is_spanned || !route.global_indexes().is_empty()) {
             rarely(|| self.post_ahead(batch, route)).await?;
+        }
+        let mut newcomers = Newcomers::default();
+        if let Some(since) = self.write_options.unchanged_since.filter(|_| route.shard_key().is_some()) {
+            let Some(found) = Fault::unless_moved(rarely(|| self.find_newcomers(route, &batch.writes, since)).await)?
+            else {
+                return Ok(());
+            };
+            newcomers = found;
         }
         let mode = match id {
             None => WriteMode::InTransaction,
@@ -72,6 +81,7 @@ impl Operation {
                 if self.write_options.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
             let is_key_unfit = filled.is_err();
             let checked = self.check_bound(write).and(filled).and_then(|()| write.check_expressions()).and(room);
+            let checked = checked.and_then(|()| newcomers.check(route, write));
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {
@@ -129,12 +139,7 @@ impl Operation {
                         self.worker.report_insert(route, trusted(document), group);
                     }
                     let change = match write.change(None, write.is_upsert().then(|| self.worker.object_id())) {
-                        Change::Insert(document) if self.write_options.allows_twins => {
-                            match self.write_options.sharers.clone() {
-                                Some(sharers) => Change::InsertBeside { document, sharers },
-                                None => Change::InsertTwin(document),
-                            }
-                        }
+                        Change::Insert(document) => self.write_options.insert(document),
                         change => change,
                     };
                     let sharers = self.write_options.sharers.iter().flatten();
