@@ -18,7 +18,7 @@ pub struct Inherited {
     digest: u64,
 }
 
-/// Custom roles, and those that they name. It is walked for each user four times a second, so it links them by number.
+/// Custom roles, and those that they name. It is walked for each user, so it links them by number.
 #[derive(Debug, Default)]
 pub(super) struct RoleGraph {
     numbers: BTreeMap<RoleName, usize>,

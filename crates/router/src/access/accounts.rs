@@ -3,7 +3,7 @@
 //! No command waits for the catalog to learn what its user may do. While the catalog cannot be reached, the last
 //! answer stands, so that its elections and outages stop nobody. `stale` limits that, if it is serving other routers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,11 +13,14 @@ use std::time::Duration;
 use bson::{RawArrayBuf, rawdoc};
 use rustc_hash::FxHashMap;
 use waybill_catalog::{ADMIN_DATABASE, OPERATOR, Role, User, UserName};
+use waybill_document::WorkMeter;
 use waybill_protocol::{Instant, SessionId};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
+use super::revocations::Identity;
 use super::stale::Staleness;
+use super::users::KEYS_AT_ONCE;
 use super::{Access, Chore, UserRoom};
 use crate::error::{Cause, Result};
 use crate::routing::Owner;
@@ -26,8 +29,18 @@ use crate::stats::Counter;
 use crate::transaction::Grounds;
 
 pub(super) const REFRESH_EVERY: Duration = Duration::from_millis(250);
-/// So that no number of users makes a query that the catalog would refuse.
-const REFRESHED_AT_ONCE: usize = 1000;
+/// Of noting that an account has a role.
+const SOURCE_WORK: usize = 200;
+
+/// Each is reviewed apart, so that no number of roles delays the news of a user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Part {
+    Users,
+    Roles,
+}
+
+/// The revisions of users or of roles that accounts were made from, and those accounts.
+type Sources = FxHashMap<(Identity, i64), Vec<Arc<Account>>>;
 
 /// One user as this router knows it. Connections that have logged in hold on to it.
 pub struct Account {
@@ -103,21 +116,76 @@ impl Access {
     pub(crate) fn keep_accounts_current(&self) {
         let (accounts, now) = (&self.process().accounts, self.now().instant);
         let mut due = lock(&accounts.refresh_due);
-        if now >= *due && (self.config().access.is_enforced || !lock(&accounts.known).is_empty()) {
+        let is_needed = || !lock(&accounts.known).is_empty() || self.has_revocations_to_give();
+        if now >= *due && (self.config().access.is_enforced || is_needed()) {
             *due = now + REFRESH_EVERY;
-            self.start_chore(Chore::RefreshAccounts, async |worker| {
+            self.start_chore(Chore::Review(Part::Users), async |worker| {
                 worker.create_first_user().await?;
-                worker.refresh_accounts().await
+                worker.review(Part::Users).await
             });
+            self.start_chore(Chore::Review(Part::Roles), async |worker| worker.review(Part::Roles).await);
+            if self.has_revocations_to_give() {
+                self.start_chore(Chore::GiveRevocationsBack, async |worker| worker.give_revocations_back().await);
+            }
         }
     }
 
-    pub(super) async fn refresh_accounts(&self) -> Result<(), Cause> {
-        let accounts = &self.process().accounts;
-        let mut known: Vec<_> = lock(&accounts.known).values().cloned().collect();
-        known.sort_by(|one, other| one.name.cmp(&other.name));
+    /// Compares revisions with the catalog's, and reads again only the accounts that a change has touched.
+    pub(super) async fn review(&self, part: Part) -> Result<(), Cause> {
+        let (accounts, revocations) = (&self.process().accounts, &self.process().revocations);
+        let sources = self.sources(part).await;
+        let keys = Vec::from_iter(BTreeSet::from_iter(sources.keys().map(|(identity, _)| identity.key.as_str())));
+        let (mut stored, mut pacer) = (FxHashMap::default(), self.pacer());
         // Even if it knows nobody, since other routers go by whether this one could read.
-        for known in known.chunks(REFRESHED_AT_ONCE).chain(known.is_empty().then_some(&[][..])) {
+        for keys in keys.chunks(KEYS_AT_ONCE).chain((keys.is_empty() && part == Part::Users).then_some(&[][..])) {
+            let keys = RawArrayBuf::from_iter(keys.iter().copied());
+            for found in self.read_stored(rawdoc! { "_id": { "$in": keys } }).await? {
+                revocations.note_stored(&found)?;
+                stored.extend([Identity::read(&found)?]);
+            }
+            pacer.pause_if_due().await;
+        }
+        let mut touched = BTreeMap::new();
+        for ((identity, revision), holders) in sources {
+            match stored.get(&identity) {
+                Some(found) if *found == revision => continue,
+                Some(_) => {}
+                None if part == Part::Roles => revocations.note_dropped(identity),
+                // At once, since reading the others again may take long.
+                None => {
+                    let read = accounts.reads.increment();
+                    let dropped = holders.iter().filter(|account| self.update_account(account, read, None));
+                    self.end_work_without_grounds(dropped.map(Arc::as_ref).collect());
+                    continue;
+                }
+            }
+            touched.extend(holders.into_iter().map(|account| (account.name.clone(), account)));
+        }
+        self.reload(&Vec::from_iter(touched.into_values())).await?;
+        accounts.staleness.note_reviewed(part, self.now().instant);
+        Ok(())
+    }
+
+    async fn sources(&self, part: Part) -> Sources {
+        let known = Vec::from_iter(lock(&self.process().accounts.known).values().cloned());
+        let (mut sources, mut pacer) = (Sources::default(), self.pacer());
+        for account in known {
+            let mut note = |source| sources.entry(source).or_default().push(account.clone());
+            account.with_user(|user| match part {
+                Part::Users => note((Identity::of_user(user), user.revision as i64)),
+                Part::Roles => {
+                    WorkMeter::note(SOURCE_WORK * user.inherited.custom.len());
+                    user.inherited.custom.iter().for_each(|role| note((Identity::of_role(role), role.revision)));
+                }
+            });
+            pacer.pause_if_due().await;
+        }
+        sources
+    }
+
+    async fn reload(&self, touched: &[Arc<Account>]) -> Result<(), Cause> {
+        let accounts = &self.process().accounts;
+        for known in touched.chunks(KEYS_AT_ONCE) {
             let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
             let databases_of = |user: &User| {
                 let databases = BTreeSet::from_iter(user.inherited.custom.iter().map(|it| &it.name.database));
@@ -134,7 +202,6 @@ impl Access {
             let changed = known.iter().filter(|it| self.update_account(it, read, found.remove(&it.name)));
             self.end_work_without_grounds(changed.map(Arc::as_ref).collect());
         }
-        accounts.staleness.clear(self.now().instant);
         Ok(())
     }
 
@@ -146,6 +213,7 @@ impl Access {
         let may_have_lost_a_right =
             new.as_ref().is_none_or(|new| old.inherited.differs_from(&new.inherited) || old.roles != new.roles);
         if new.is_none() {
+            self.process().revocations.note_dropped(Identity::of_user(old));
             lock(&self.process().accounts.known).remove(&*account.name);
         }
         *current = (read, new);

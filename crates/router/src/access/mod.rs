@@ -6,14 +6,16 @@
 mod accounts;
 mod grounds;
 mod owner;
+mod revocations;
 mod roles;
 mod room;
 mod stale;
 mod users;
 
 pub use self::accounts::Account;
-use self::accounts::Accounts;
+use self::accounts::{Accounts, Part};
 pub use self::owner::Asker;
+use self::revocations::Revocations;
 pub use self::room::UserRoom;
 pub(crate) use self::users::without_vacancies;
 use crate::handle::{command, handle, own_state};
@@ -34,6 +36,7 @@ command! {
 #[derive(Default)]
 pub(crate) struct Shared {
     accounts: Accounts,
+    revocations: Revocations,
 }
 
 #[derive(Default)]
@@ -43,5 +46,6 @@ pub(crate) struct Local {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
-    RefreshAccounts,
+    Review(Part),
+    GiveRevocationsBack,
 }

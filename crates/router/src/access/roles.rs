@@ -6,12 +6,13 @@ use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_catalog::{CustomRole, Principals, Privileges, Role, RoleName};
 use waybill_document::Code;
 
-use super::users::{USERS, without_vacancies};
 use super::{Access, AccessCommand, UserRoom};
 use crate::error::{Cause, Result};
 use crate::operation::perform;
 
 const ROLE_EXISTS: Code = Code(51002);
+/// The catalog tries each match against each clause, so with more databases it is quicker to go through all users and roles.
+const CLAUSES_MAX: usize = 32;
 
 impl AccessCommand<'_> {
     /// Those of these databases, and all that they inherit from.
@@ -34,7 +35,7 @@ impl AccessCommand<'_> {
         self.operation.read_only = false;
         perform!(self.operation, async {
             let unchanged = rawdoc! { "_id": role.name.key(), "roleId": role.id, "revision": role.revision };
-            role.revision += 1;
+            role.revision = self.worker().revision_after(role.revision);
             let bytes_before = before.to_document().as_bytes().len();
             self.worker().replace_principal(unchanged, bytes_before, role.to_document(), room).await
         })
@@ -60,14 +61,19 @@ impl Access {
         mut databases: BTreeSet<String>,
     ) -> Result<Principals, Cause> {
         loop {
-            let roles = databases.iter().map(|database| RoleName::all_in(database));
-            let mut filters: Vec<_> = users.iter().cloned().chain(roles).collect();
+            let mut filters = Vec::from_iter(users.clone());
+            if databases.len() <= CLAUSES_MAX {
+                filters.extend(databases.iter().map(|database| RoleName::all_in(database)));
+            } else {
+                let databases = RawArrayBuf::from_iter(databases.iter().map(String::as_str));
+                filters.push(rawdoc! { "role": { "$exists": true }, "db": { "$in": databases } });
+            }
             let filter = match filters.len() {
                 0 => return Ok(Principals::default()),
                 1 => filters.remove(0),
                 _ => rawdoc! { "$or": RawArrayBuf::from_iter(filters) },
             };
-            let found = Principals::from_documents(&self.read_catalog(USERS, without_vacancies(filter)).await?)?;
+            let found = Principals::from_documents(&self.read_stored(filter).await?)?;
             if found.databases().is_subset(&databases) {
                 return Ok(found);
             }

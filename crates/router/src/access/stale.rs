@@ -14,7 +14,7 @@ use waybill_document::Code;
 use waybill_protocol::Instant;
 
 use super::Access;
-use super::accounts::{Account, REFRESH_EVERY};
+use super::accounts::{Account, Part, REFRESH_EVERY};
 use crate::error::{Advice, Cause, Error, Result};
 use crate::operation::Mode;
 use crate::runtime::lock;
@@ -29,6 +29,8 @@ const REACH_LIFETIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Staleness {
     refreshed_at: Mutex<Option<Instant>>,
+    /// A refresh ends once the other part has been reviewed too.
+    reviewed: Mutex<Option<Part>>,
     /// Since the last refresh: for how long the catalog has served others, and when that was last reported.
     missed: Mutex<Option<(Duration, Instant)>>,
     is_over_limit: AtomicBool,
@@ -46,7 +48,15 @@ impl Staleness {
         self.is_over_limit.store(*span >= limit, Relaxed);
     }
 
-    pub(super) fn clear(&self, now: Instant) {
+    pub(super) fn note_reviewed(&self, part: Part, now: Instant) {
+        let mut reviewed = lock(&self.reviewed);
+        if reviewed.replace(part).is_some_and(|earlier| earlier != part) {
+            *reviewed = None;
+            self.clear(now);
+        }
+    }
+
+    fn clear(&self, now: Instant) {
         *lock(&self.refreshed_at) = Some(now);
         let mut missed = lock(&self.missed);
         *missed = None;

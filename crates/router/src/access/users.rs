@@ -10,12 +10,15 @@ use waybill_catalog::{RoleName, SystemCollection, User, UserName};
 use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
-use super::accounts::REFRESH_EVERY;
+use super::accounts::{Part, REFRESH_EVERY};
+use super::revocations::Identity;
 use super::{Access, AccessCommand, UserRoom};
 use crate::error::{Cause, Result};
 use crate::operation::perform;
 
 pub(super) const USERS: SystemCollection = SystemCollection::Users;
+/// So that no number of users or roles makes a query that the catalog would refuse.
+pub(super) const KEYS_AT_ONCE: usize = 1000;
 const USER_EXISTS: Code = Code(51003);
 /// Of one password.
 const HASHING_WORK: usize = 4 << 20;
@@ -49,11 +52,11 @@ impl AccessCommand<'_> {
         perform!(self.operation, async {
             loop {
                 let mut user = self.worker().read_user(name).await?.ok_or_else(|| not_found(name))?;
-                let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
-                unchanged.append(cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
+                let mut unchanged = Identity::of_user(&user).filter();
+                unchanged.append(cstr!("revision"), user.revision as i64);
                 let bytes_before = user.to_document().as_bytes().len();
                 change(&mut user)?;
-                user.revision += 1;
+                user.revision = self.worker().revision_after(user.revision as i64) as u64;
                 if self.worker().replace_principal(unchanged, bytes_before, user.to_document(), room).await? {
                     return Ok(());
                 }
@@ -71,8 +74,11 @@ impl AccessCommand<'_> {
         perform!(self.operation, async {
             let mut dropped = 0;
             for key in keys {
-                let filter = without_vacancies(rawdoc! { "_id": key });
-                dropped += u64::from(self.operation.worker.delete_from_catalog(USERS, filter).await?);
+                for stored in self.worker().read_stored(rawdoc! { "_id": key }).await? {
+                    let (identity, _) = Identity::read(&stored)?;
+                    dropped += u64::from(self.worker().delete_from_catalog(USERS, identity.filter()).await?);
+                    self.worker().process().revocations.note_dropped(identity);
+                }
             }
             if dropped > 0 {
                 self.worker().let_routers_learn().await?;
@@ -146,9 +152,10 @@ impl Access {
     ) -> Result<bool, Cause> {
         let turn =
             self.reserve_user_room(room, unchanged.get_str("_id")?, bytes_before, document.as_bytes().len()).await?;
-        let is_replaced = self.replace_in_catalog(USERS, unchanged, document).await?;
+        let is_replaced = self.replace_in_catalog(USERS, unchanged, document.clone()).await?;
         drop(turn);
         if is_replaced {
+            self.process().revocations.note_stored(&document.into_bytes().into())?;
             self.let_routers_learn().await?;
         }
         Ok(is_replaced)
@@ -156,7 +163,8 @@ impl Access {
 
     /// Holds a change's reply until this router has it, and every router that is well has had time to fetch it.
     async fn let_routers_learn(&self) -> Result<(), Cause> {
-        self.refresh_accounts().await?;
+        self.review(Part::Users).await?;
+        self.review(Part::Roles).await?;
         self.sleep(3 * REFRESH_EVERY).await;
         Ok(())
     }

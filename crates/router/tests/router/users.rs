@@ -1,12 +1,97 @@
 //! What routers know of users.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bson::rawdoc;
+use waybill_catalog::{Privileges, Role, RoleName, User, UserName};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
-use waybill_router::{AccessConfig, Config};
+use waybill_router::{AccessConfig, Config, UserRoom};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
+use crate::vouching::forgetting;
+
+fn named(user: &str) -> UserName {
+    UserName::new(user, "admin")
+}
+
+/// It has a custom role of its own name in each of these databases.
+fn create(cluster: &mut Cluster, name: &'static str, databases: impl Iterator<Item = String> + 'static) {
+    let worker = cluster.worker(0).clone();
+    cluster.run(0, async move |client| {
+        let (mut operation, mut roles) = (client.begin().await.unwrap(), Vec::new());
+        for database in databases {
+            let role = worker.new_role(RoleName::new(name, &database), Privileges::default(), Vec::new());
+            roles.push(role.as_role());
+            operation.access().create_role(role, UserRoom::Unlimited).await.unwrap();
+        }
+        let user = User { roles, ..worker.new_user(named(name), worker.new_verifier("secret").unwrap()) };
+        operation.access().create_user(user, UserRoom::Unlimited).await.unwrap();
+    });
+}
+
+fn roles_at_login(cluster: &mut Cluster, router: usize, name: &'static str) -> Option<Vec<Role>> {
+    let worker = cluster.worker(router).clone();
+    let account = cluster.run(router, async move |_| worker.find_account(&named(name), None).await).unwrap();
+    account?.with_user(|user| user.roles.clone())
+}
+
+fn drop_user(cluster: &mut Cluster, name: &'static str) {
+    cluster.run(0, async move |it| it.begin().await?.access().drop_users(&[named(name)]).await).unwrap();
+}
+
+#[test]
+fn what_any_router_saw_taken_away_stays_so_after_a_vouching() {
+    for restarted in [0, 1] {
+        let (mut cluster, names) = (Cluster::new(1), ["dropped", "demoted", "of a dropped role", "untouched"]);
+        for name in names {
+            create(&mut cluster, name, ["freight".to_owned()].into_iter());
+            assert!(restarted == 1 || roles_at_login(&mut cluster, 1, name).is_some());
+        }
+        forgetting(&mut cluster, GroupId::CATALOG, |cluster| {
+            drop_user(cluster, "dropped");
+            cluster.run(0, async |client| {
+                let (mut operation, demote) = (client.begin().await.unwrap(), |user: &mut User| {
+                    user.roles.clear();
+                    Ok(())
+                });
+                operation.access().change_user(&named("demoted"), UserRoom::Unlimited, demote).await.unwrap();
+                operation.access().drop_roles(&[RoleName::new("of a dropped role", "freight")]).await.unwrap();
+            });
+            cluster.restart_router(restarted);
+        });
+        cluster.pass(2000);
+        for router in [restarted, 1 - restarted] {
+            let counts = names.map(|name| roles_at_login(&mut cluster, router, name).map(|roles| roles.len()));
+            assert_eq!(counts, [None, Some(0), Some(0), Some(1)], "router {router}, after {restarted} was restarted");
+        }
+    }
+}
+
+#[test]
+fn a_drop_is_noticed_without_reading_anybodys_roles() {
+    let mut cluster = Cluster::new(1);
+    create(&mut cluster, "service", (0..100).map(|number| format!("tenant{number}")));
+    create(&mut cluster, "leaver", std::iter::empty());
+    assert_eq!(
+        ["service", "leaver"].map(|name| roles_at_login(&mut cluster, 1, name).map(|it| it.len())),
+        [Some(100), Some(0)]
+    );
+    let lost = Rc::new(Cell::new(0));
+    let count = lost.clone();
+    cluster.lose(move |_, request| match request {
+        Request::Read(read) if read.query.filter.windows(6).any(|it| it == b"tenant") => {
+            count.set(count.get() + 1);
+            Lose::Request
+        }
+        _ => Lose::Nothing,
+    });
+    drop_user(&mut cluster, "leaver");
+    assert!(lost.get() > 0);
+    assert_eq!(roles_at_login(&mut cluster, 1, "leaver"), None);
+}
 
 #[test]
 fn a_router_whose_reads_of_the_catalog_fail_says_that_it_is_cut_off() {
