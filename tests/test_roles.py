@@ -167,6 +167,32 @@ def test_an_action_on_the_cluster_allows_only_its_command(client, db, user):
     assert own[db.name].command("updateUser", own.user_name, pwd=PASSWORD)["ok"]
 
 
+def test_refining_a_shard_key_takes_the_action_of_that_name(client, db, holder):
+    own = holder(refined="refineCollectionShardKey", sharded="enableSharding")
+    for name in "refined", "sharded":
+        client.admin.command("shardCollection", db[name].full_name, key={"a": 1})
+        db[name].create_index([("a", 1), ("b", 1)])
+    own.client.admin.command("refineCollectionShardKey", db.refined.full_name, key={"a": 1, "b": 1})
+    refuses(own.client.admin, {"refineCollectionShardKey": db.sharded.full_name, "key": {"a": 1, "b": 1}})
+
+
+@pytest.mark.waybill_only
+def test_only_the_role_restore_can_leave_what_passes_for_an_unfinished_restore(db, user):
+    anyone = user("readWriteAnyDatabase@admin", "dbAdminAnyDatabase@admin", "clusterManager@admin")
+    anyone[db.name].open.insert_one({})
+    permit = anyone[db.name].command("getPermit")["permit"]
+    closings = [{"create": "closed", "restoring": "adding"}, *({"collMod": "open", "restoring": it} for it in ("replacing", "off"))]
+    refuses(anyone[db.name], *closings, *(it | {"permit": permit} for it in closings), {"drop": "open", "permit": permit | {"follower": 1}})
+    staging = anyone.waybill_unfinished_restore
+    staged = [{"create": "a"}, {"insert": "a", "documents": [{}]}, {"createIndexes": "a", "indexes": [{"key": {"a": 1}, "name": "a"}]}]
+    refuses(staging, {"getPermit": 1, "revoke": True}, *(it | {"permit": permit} for it in staged))
+    moves = [{"renameCollection": db.open.full_name, "to": staging.a.full_name}, {"shardCollection": staging.a.full_name, "key": {"a": 1}}]
+    refuses(anyone.admin, *(it | {"permit": permit} for it in moves))
+    restorer = user("restore@admin")[db.name]
+    restorer.command("create", "closed", restoring="adding")
+    restorer.command("drop", "closed")
+
+
 def test_roles_are_described_and_bad_ones_refused(db, holder):
     db.command("createRole", "base", privileges=[on(db, "a", "find"), on(db, "a", "compact")], roles=["enableSharding"])
     own = holder("base", a="insert")

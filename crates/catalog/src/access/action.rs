@@ -48,6 +48,7 @@ actions! {
     Profile "enableProfiler",
     DropDatabase "dropDatabase",
     Shard "enableSharding",
+    RefineKey "refineCollectionShardKey",
     ViewUser "viewUser",
     ViewRole "viewRole",
     CreateUser "createUser",
@@ -74,7 +75,7 @@ const UNUSED: &str = "analyzeShardKey appendOplogNote applicationMessage authSch
     createSearchIndexes dbHash dropConnections dropSearchIndex forceUUID getDatabaseVersion getShardMap \
     getShardVersion invalidateUserCache killCursors listClusterCatalog listSearchIndexes listSessions logRotate netstat \
     oidReset planCacheIndexFilter planCacheRead planCacheWrite querySettings queryStatsReadTransformed reIndex \
-    refineCollectionShardKey replSetConfigure replSetGetConfig replSetGetStatus replSetHeartbeat replSetStateChange \
+    replSetConfigure replSetGetConfig replSetGetStatus replSetHeartbeat replSetStateChange \
     reshardCollection resync setAuthenticationRestriction setDefaultRWConcern \
     setFeatureCompatibilityVersion setUserWriteBlockMode shardedDataDistribution shardingState shutdown splitVector \
     storageDetails top touch unlock unshardCollection updateSearchIndex useUUID";

@@ -47,6 +47,7 @@ const WRITE: &[Action] = &Action::WRITES;
 const LIST: &[Action] = &[ListCollections, ListIndexes, CollStats, DbStats, IndexStats];
 const DEFINE: &[Action] = &[CreateCollection, DropCollection, CreateIndex, DropIndex, RenameInDatabase];
 const ADMINISTER: &[Action] = &[DropDatabase, CollMod, Validate, Profile, BypassValidation];
+const SHARD: &[Action] = &[Shard, RefineKey];
 const VIEW_USERS: &[Action] = &[ViewUser, ViewRole];
 const MANAGE_USERS: &[Action] =
     &[CreateUser, DropUser, ChangePassword, ChangeCustomData, CreateRole, DropRole, GrantRole, RevokeRole];
@@ -57,24 +58,24 @@ const DEFINITIONS: &[Definition] = &[
     local("dbAdmin", &[LIST, DEFINE, ADMINISTER]),
     local("userAdmin", &[VIEW_USERS, MANAGE_USERS]),
     local("dbOwner", &[READ, WRITE, LIST, DEFINE, ADMINISTER, VIEW_USERS, MANAGE_USERS]),
-    local("enableSharding", &[&[Shard]]),
+    local("enableSharding", &[SHARD]),
     global("readAnyDatabase", &[READ, LIST], &[ListDatabases]),
     global("readWriteAnyDatabase", &[READ, WRITE, LIST, DEFINE], &[ListDatabases]),
     global("dbAdminAnyDatabase", &[LIST, DEFINE, ADMINISTER], &[ListDatabases]),
     global("userAdminAnyDatabase", &[VIEW_USERS, MANAGE_USERS], &[ListDatabases]),
     global("clusterMonitor", &[LIST], &[ListDatabases, Monitor]),
-    global("clusterManager", &[LIST, &[Shard]], &[ListDatabases, Monitor, ManageCluster]),
+    global("clusterManager", &[LIST, SHARD], &[ListDatabases, Monitor, ManageCluster]),
     global("hostManager", &[], &[ManageHosts]),
-    global("clusterAdmin", &[LIST, &[Shard], ADMINISTER], &[ListDatabases, Monitor, ManageCluster, ManageHosts]),
+    global("clusterAdmin", &[LIST, SHARD, ADMINISTER], &[ListDatabases, Monitor, ManageCluster, ManageHosts]),
     global("backup", &[READ, LIST, VIEW_USERS], &[ListDatabases, Monitor, Backup]),
     global(
         "restore",
-        &[WRITE, LIST, DEFINE, ADMINISTER, &[Shard], VIEW_USERS, MANAGE_USERS],
+        &[WRITE, LIST, DEFINE, ADMINISTER, SHARD, VIEW_USERS, MANAGE_USERS],
         &[ListDatabases, Monitor, Restore],
     ),
     global(
         "root",
-        &[READ, WRITE, LIST, DEFINE, ADMINISTER, &[Shard], VIEW_USERS, MANAGE_USERS],
+        &[READ, WRITE, LIST, DEFINE, ADMINISTER, SHARD, VIEW_USERS, MANAGE_USERS],
         &[ListDatabases, Monitor, ManageCluster, ManageHosts, Backup, Restore, Test, Other("bypassDefaultMaxTimeMS")],
     ),
 ];

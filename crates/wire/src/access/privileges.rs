@@ -65,7 +65,8 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "profile" => Need::Database(Profile),
         "listCollections" | "listDatabases" => Need::Login,
 
-        "enableSharding" | "shardCollection" | "refineCollectionShardKey" => Need::Namespace(Shard),
+        "enableSharding" | "shardCollection" => Need::Namespace(Shard),
+        "refineCollectionShardKey" => Need::Namespace(RefineKey),
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
         "stopShardDraining" | "movePrimary" | "moveCollection" | "abortMove" => Need::Cluster(ManageCluster),
         "balancerStart" | "balancerStop" | "configureBalancer" | "preferZone" => Need::Cluster(ManageCluster),

@@ -18,7 +18,7 @@ pub(crate) struct Rights<'a> {
 impl Rights<'_> {
     /// On all of the database's collections.
     pub(crate) fn may(&self, action: Action, database: &str) -> bool {
-        self.has(Right::OnData(action, database.to_owned(), String::new()))
+        self.has_on_data(action, database, "")
     }
 
     /// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
@@ -29,7 +29,7 @@ impl Rights<'_> {
         }
         let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
         let looks = matches!(action, Read | Watch | ListIndexes | CollStats | IndexStats);
-        self.has(Right::OnData(action, database.to_owned(), collection.to_owned()))
+        self.has_on_data(action, database, collection)
             && (!is_reserved || self.may_on_cluster(if looks { Backup } else { Restore }))
     }
 
@@ -50,6 +50,14 @@ impl Rights<'_> {
 
     pub(crate) fn may_on_cluster(&self, action: Action) -> bool {
         self.has(Right::OnCluster(action))
+    }
+
+    /// Whatever is put in the staging database passes for an unfinished restore, which stops backups.
+    fn has_on_data(&self, action: Action, database: &str, collection: &str) -> bool {
+        let stages = database == STAGING_DATABASE
+            && matches!(action, CreateCollection | CreateIndex | Insert | Update | Remove | Shard);
+        self.has(Right::OnData(action, database.to_owned(), collection.to_owned()))
+            && (!stages || self.may_on_cluster(Restore))
     }
 
     fn has(&self, right: Right) -> bool {

@@ -42,7 +42,7 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     // Old dumps have this. It tuned a storage engine that MongoDB has since dropped.
     call.arguments.ignore::<i64>(&["flags"])?;
-    let mut options = trusted(&take_options(&mut call.arguments, false)?).to_owned();
+    let mut options = trusted(&take_options(call, false)?).to_owned();
     if !collation.is_simple() {
         options.append(cstr!("collation"), collation.to_document());
     }
@@ -98,7 +98,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
         call.require_for_view(Action::CollMod, &namespace, &view)?;
         return operation.ddl().define_view(&namespace, view, ViewChange::Replace).await;
     }
-    let mut options = trusted(&take_options(&mut call.arguments, true)?).to_owned();
+    let mut options = trusted(&take_options(call, true)?).to_owned();
     take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
     take_lifetime(&mut call.arguments, &mut options)?;
     let options: Document = options.into_bytes().into();
@@ -212,7 +212,12 @@ fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), E
 }
 
 /// The options that `create` and `collMod` share. A new collection lists none that is turned off.
-fn take_options(arguments: &mut Arguments, is_change: bool) -> Result<Document, Error> {
+fn take_options(call: &mut Call, is_change: bool) -> Result<Document, Error> {
+    // A closed collection stops every backup of the cluster.
+    if call.arguments.peek(RESTORING_OPTION).is_some() {
+        call.require(|user| user.may_on_cluster(Action::Restore))?;
+    }
+    let arguments = &mut call.arguments;
     let mut options = trusted(&take_all(arguments, &Validator::OPTIONS)?).to_owned();
     if let Some(images) = arguments.optional(IMAGES_OPTION)? {
         let mut images = arguments.nested(IMAGES_OPTION, images)?;
