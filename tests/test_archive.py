@@ -413,7 +413,7 @@ def test_damage_is_refused_or_does_no_harm(source, target, tmp_path):
             assert "nothing was changed" in complaint if check.returncode else "2 documents in 1 collections" in output
             refused |= {file.relative_to(tmp_path).parts[0]} if check.returncode else set()
         file.write_bytes(whole)
-    assert refused == {"archive.json", "bases", "data", "segments"}
+    assert refused == {"bases", "data", "segments"}
     restore(new.uri, tmp_path, moment)
     assert everything(restored) == everything(client)
 

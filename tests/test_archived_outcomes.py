@@ -93,7 +93,7 @@ def test_segments_go_on_while_a_base_lists_all_outcomes_and_pruning_keeps_that_l
         assert {status(restored, identity) for identity in committed} == {"committed"}
 
 
-def test_a_later_base_copies_no_pack_again_unless_the_first_copy_is_damaged(tmp_path: Path) -> None:
+def test_a_later_base_has_packs_of_its_own_and_asks_for_them_again_only_if_the_last_copy_is_damaged(tmp_path: Path) -> None:
     old_pack, copies = b"\x12first\x00" + (512 * BLOCKS_PER_PACK).to_bytes(8, "little"), []
 
     def count(reply: bytes) -> bytes:
@@ -112,16 +112,17 @@ def test_a_later_base_copies_no_pack_again_unless_the_first_copy_is_damaged(tmp_
     with running() as (old, _), relay(old, lambda *_: False, count) as uri:
         writes = age(old)
         with following(uri, tmp_path):
-            first_chunks = set((tmp_path / "data").iterdir())
+            pass
         # These change a pack that has been stored, and begin another.
         writes += [bill(old, new_id(512 * block, writes[0]["sessionId"]), block) for block in (BLOCKS, BLOCKS + 1, 2 * BLOCKS, 3 * BLOCKS)]
         for is_damaged in False, True:
-            kept = first_chunks & set((tmp_path / "data").iterdir())
-            for chunk in kept if is_damaged else []:
+            earlier = set((tmp_path / "data").iterdir())
+            for chunk in earlier if is_damaged else []:
                 chunk.write_bytes(b"damaged")
             take_two_bases()
             assert sum(copies) == 1 + is_damaged
-            assert len(first_chunks & set((tmp_path / "data").iterdir())) == 1 - is_damaged
+            for chunk in earlier:
+                chunk.unlink(missing_ok=True)
             with running() as (new, restored):
                 restore(new.uri, tmp_path, "latest")
                 assert {status(restored, identity) for identity in writes} == {"committed"}

@@ -60,6 +60,10 @@ impl Chunk {
         Ok(Self { name, bytes: bytes.len() as u64, sha256: sha256(bytes), buckets })
     }
 
+    pub(super) fn copy(&self, archive: &Archive, number: u64) -> Result<Self> {
+        Self::store(archive, number, self.buckets.clone(), &self.fetch(archive)?.0)
+    }
+
     pub(super) fn fetch(&self, archive: &Archive) -> Result<Fetched> {
         let bytes = archive.read(&self.name)?;
         ensure!(sha256(&bytes) == self.sha256, "{} is damaged: its checksum is wrong", self.name);

@@ -18,6 +18,8 @@ use super::store::Store;
 use crate::backup::manifest::Balancer;
 
 const HEADER: &str = "archive.json";
+/// The header again, with a checksum, since no base could be read without one. Release 0.5.0 stored none.
+const SPARE_HEADER: &str = "archive.json.zst";
 const FORMAT: u32 = 1;
 const SEGMENTS: &str = "segments";
 const BASES: &str = "bases";
@@ -86,7 +88,7 @@ pub(super) struct Ledgers {
     pub(super) bookmarks: Bookmarks,
     /// These had committed before the segment's time was picked.
     pub(super) certain: Vec<Chunk>,
-    /// So had these, which a whole listing found in the groups' packs. The next base lists these chunks too, and only newer packs.
+    /// So had these, which a whole listing found in the groups' packs. The next base copies these chunks, and lists only newer packs.
     pub(super) packed: Vec<Chunk>,
     /// Where that base's listing begins.
     pub(super) relistings: Bookmarks,
@@ -137,7 +139,7 @@ impl Harm {
 
 impl Archive {
     pub(in crate::backup) fn is_in(directory: &Path) -> bool {
-        directory.join(HEADER).exists()
+        [HEADER, SPARE_HEADER].iter().any(|name| directory.join(name).exists())
     }
 
     pub(in crate::backup) fn open(place: &Path, key_file: Option<&Path>) -> Result<Self> {
@@ -159,8 +161,12 @@ impl Archive {
     }
 
     fn in_store(store: Store, cipher: Option<Cipher>) -> Result<Self> {
+        let (plain, spare) = (store.get(HEADER)?, read_spare_header(&store)?);
+        if spare.is_some() && spare != plain {
+            eprintln!("warning: {HEADER} is missing or damaged, so {SPARE_HEADER} is read instead");
+        }
         let text =
-            store.get(HEADER)?.with_context(|| format!("it has no {HEADER}, so `backup --follow` did not make it"))?;
+            spare.or(plain).with_context(|| format!("it has no {HEADER}, so `backup --follow` did not make it"))?;
         let header: Header = serde_json::from_slice(&text).with_context(|| format!("{HEADER} is damaged"))?;
         ensure!(header.format == FORMAT, "it has format {}, and this version of Waybill reads {FORMAT}", header.format);
         match (&header.key_check, &cipher) {
@@ -186,13 +192,24 @@ impl Archive {
         Ok(())
     }
 
-    /// Writes the header again if it has gone. False if another archive's is in its place.
+    /// Writes either copy of the header that has gone. False if another archive's is in its place.
     pub(super) fn keep_header(&self) -> Result<bool> {
-        let Some(text) = self.store.get(HEADER)? else {
+        let (plain, spare) = (self.store.get(HEADER)?, read_spare_header(&self.store)?);
+        let is_own = |text: &Vec<u8>| serde_json::from_slice(text).is_ok_and(|found: Header| found == self.header);
+        if !spare.as_ref().or(plain.as_ref()).is_none_or(is_own) {
+            return Ok(false);
+        }
+        let text = serde_json::to_vec_pretty(&self.header)?;
+        if plain.is_none() {
             eprintln!("warning: {HEADER} has gone from the store, and is written again");
-            return self.store.create(HEADER, &serde_json::to_vec_pretty(&self.header)?);
-        };
-        Ok(serde_json::from_slice(&text).is_ok_and(|found: Header| found == self.header))
+            if !self.store.create(HEADER, &text)? {
+                return Ok(false);
+            }
+        }
+        if spare.is_none() {
+            self.store.create(SPARE_HEADER, &compress(&text)?)?;
+        }
+        Ok(true)
     }
 
     pub(super) fn check_has(&self, name: &str) -> Result<()> {
@@ -235,9 +252,7 @@ impl Archive {
     }
 
     fn pack(&self, name: &str, bytes: &[u8]) -> Result<Vec<u8>> {
-        let mut compressor = zstd::bulk::Compressor::new(1)?;
-        compressor.include_checksum(true)?;
-        let mut bytes = compressor.compress(bytes)?;
+        let mut bytes = compress(bytes)?;
         if let Some(cipher) = &self.cipher {
             bytes = cipher.encrypt(&self.full_name(name), bytes)?;
         }
@@ -415,7 +430,7 @@ impl Archive {
     /// Deletes what no restore to this time or a later one needs. The bases go first, so that none is left without its data.
     pub(super) fn prune(&self, unix_ms: i64) -> Result<()> {
         let (mut first_kept, mut first_chunk_kept) = (0, 0);
-        // A base lists the packs that earlier ones have stored.
+        // A base of release 0.5.0 lists the packs that earlier ones have stored.
         let (mut shared, mut is_needed) = (BTreeSet::new(), false);
         for number in self.base_numbers()? {
             let Some(mut segment) = self.find_segment(number)? else { continue };
@@ -434,6 +449,17 @@ impl Archive {
             self.store.delete(&names)
         })
     }
+}
+
+fn compress(bytes: &[u8]) -> Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    Ok(compressor.compress(bytes)?)
+}
+
+/// Nothing if it is missing or damaged.
+fn read_spare_header(store: &Store) -> Result<Option<Vec<u8>>> {
+    Ok(store.get(SPARE_HEADER)?.and_then(|bytes| zstd::decode_all(&bytes[..]).ok()))
 }
 
 pub(super) fn show_second(unix_ms: i64) -> String {

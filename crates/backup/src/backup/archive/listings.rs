@@ -6,8 +6,8 @@
 //! A whole listing takes as long as the ledgers are old, so it is made on a thread of its own while segments go on, and the first
 //! segment after its end takes it up. A segment waits for one only if the earlier listings are missing, or no longer true.
 //!
-//! A base's listing stores only the packs that have changed since the last base's, and lists that one's chunks for the rest. It reads
-//! them first, so that damage does not pass from base to base.
+//! A base's listing asks the cluster only for the packs that have changed since the last base's, and copies that one's chunks for the
+//! rest. So no two bases need the same object.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -27,7 +27,7 @@ use crate::threads::share;
 
 /// A young cluster's whole listing ends within this, and so is taken up by the segment that began it.
 const RELISTING_WAIT: Duration = Duration::from_millis(500);
-const CHECKING_THREADS: u16 = 4;
+const COPYING_THREADS: u16 = 4;
 const RELISTING_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// Until the upgrade is finalised, listing the outcomes that are certain gets no more than one part in this many of the time.
 const CERTAIN_LISTING_SHARE: u32 = 10;
@@ -202,11 +202,13 @@ fn list_whole(deployment: Deployment, archive: &Archive, number: u64, based: Opt
         })
     };
     let Some(Ledgers { packed, relistings, .. }) = based else { return list_from(Listing::default()) };
-    let checked = share(&packed, CHECKING_THREADS, |_| Ok(()), |(), chunk, _| chunk.fetch(archive).map(drop));
-    checked.and_then(|_| list_from(Listing { packed, bookmarks: relistings, ..Listing::default() })).or_else(|error| {
-        eprintln!("warning: the next base copies all outcomes again: {error:#}");
-        list_from(Listing::default())
-    })
+    let copied = share(&packed, COPYING_THREADS, |_| Ok(()), |(), chunk, _| chunk.copy(archive, number));
+    copied.and_then(|packed| list_from(Listing { packed, bookmarks: relistings, ..Listing::default() })).or_else(
+        |error| {
+            eprintln!("warning: the next base copies all outcomes again: {error:#}");
+            list_from(Listing::default())
+        },
+    )
 }
 
 /// A group whose outcome log has been outrun still has its changes, so that error must not make a gap.
