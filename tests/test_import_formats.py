@@ -126,6 +126,7 @@ UNREADABLE = [
     ("tariffs.tsv", "crates\tweight\n" + "1.200\t1\n" * 120 + "1\t1,5\n", "thousands"),
     ("tariffs.tsv", "sku\tweight\nA\t1,5\nB\t2,25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1,500\n", "--decimal-mark"),
+    ("tariffs.tsv", "sku\tdrift\nA\t+1,5\nB\t+2,25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1,500.25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1\u00a0500,25\n", "--decimal-mark"),
     ("tariffs.tsv", "sku\tweight\nA\t1 500,25\n", "--decimal-mark"),
@@ -168,9 +169,9 @@ def test_a_table_that_the_given_delimiter_does_not_divide_replaces_nothing(clien
 
 
 def test_decimal_commas_are_read_only_as_the_option_says(client, load):
-    table = "_id\tkg\n1\t1,5\n2\t1.200\n3\t-1.300,25\n4\t1,200\n"
+    table = "_id\tkg\n1\t1,5\n2\t1.200\n3\t-1.300,25\n4\t1,200\n5\t+2,5\n"
     assert "row 2" in load("lots.tsv", table, succeeds=False) and not found(client.yard.lots)
-    for mark, wanted in [("comma", [1.5, 1200, -1300.25, 1.2]), ("point", ["1,5", 1.2, "-1.300,25", 1200])]:
+    for mark, wanted in [("comma", [1.5, 1200, -1300.25, 1.2, 2.5]), ("point", ["1,5", 1.2, "-1.300,25", 1200, "+2,5"])]:
         load("lots.tsv", table, "--decimal-mark", mark, "--drop")
         assert [it["kg"] for it in found(client.yard.lots)] == wanted
 

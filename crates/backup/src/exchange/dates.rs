@@ -19,6 +19,8 @@ const OFFSET_FORMS: [&str; 6] = ["%:::z", "%z", "Z", "UTC", "GMT", "z"];
 /// The common names of zones, which are known in small letters too.
 const ZONES: &str = "ET CT MT PT EST EDT CST CDT MST MDT PST PDT AKST AKDT HST AST ADT NST NDT BRT ART WET WEST BST CET CEST MET MEST \
     MEZ MESZ EET EEST MSK WAT CAT EAT SAST GST PKT IST ICT WIB WITA SGT HKT PHT JST KST AWST ACST ACDT AEST AEDT NZST NZDT";
+/// The short words that may follow an hour.
+const NO_OFFSETS: &str = "UTC GMT hrs hour hours clock min mins sec secs the Uhr den uur hora horas del heure ore";
 
 #[rustfmt::skip]
 pub(super) const GO: Parts = &[
@@ -119,16 +121,17 @@ fn translate(mut layout: &str, parts: Parts) -> Result<String> {
     Ok(format)
 }
 
-/// A word of a layout's mere text that may name a zone: a common name, or capitals that follow the hour or end as most names do.
+/// A word of a layout's mere text that may name a zone: a common name, one that ends as most do, or any short one after the hour.
 fn zone_in(literal: &str, time_start: Option<usize>) -> Option<&str> {
-    let capitals = |text| str::split(text, |it: char| !it.is_ascii_uppercase()).filter(|word| word.len() >= 3);
-    let common = literal
-        .split(|it: char| !it.is_alphabetic())
-        .filter(|word| ZONES.split(' ').any(|it| it.eq_ignore_ascii_case(word)));
-    common
-        .chain(capitals(literal).filter(|word| word.ends_with('T')))
-        .chain(capitals(&literal[time_start.unwrap_or(literal.len())..]))
-        .find(|word| !["UTC", "GMT"].contains(word))
+    let is_among = |words: &str, word: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let is_in_capitals = |word: &str| word.len() >= 3 && word.bytes().all(|it| it.is_ascii_uppercase());
+    let is_short = |word: &str, most| word.is_ascii() && (3..=most).contains(&word.len());
+    let words = |text| str::split(text, |it: char| !it.is_alphabetic());
+    let ends_as_zones_do = |word: &str| (is_in_capitals(word) || is_short(word, 3)) && word.ends_with(['T', 't']);
+    let anywhere = words(literal).filter(|word| is_among(ZONES, word) || ends_as_zones_do(word));
+    let after_hour =
+        words(&literal[time_start.unwrap_or(literal.len())..]).filter(|word| is_in_capitals(word) || is_short(word, 5));
+    anywhere.chain(after_hour).find(|word| !is_among(NO_OFFSETS, word))
 }
 
 /// Seconds may always have a fraction, so the layout's own way to ask for one is passed over.
@@ -177,13 +180,20 @@ mod tests {
 
     #[test]
     fn no_zone_is_taken_for_utc() {
-        for zone in ["+02:00", "+05", "-05:00", "+07:00", "-08", " CET", " ET", " PT", " cet", " Pst", " NPT", " IDLW"]
-        {
+        for zone in [
+            "+02:00", "+05", "-05:00", "+07:00", "-08", " CET", " ET", " PT", " cet", " Pst", " NPT", " IDLW", " npt",
+            " Chadt", "irst",
+        ] {
             assert!(DateLayout::new(&format!("2006-01-02 15:04{zone}"), GO).is_err(), "{zone}");
         }
-        for layout in
-            ["2006-01-02+03:00", "2006-01-02+05:00", "2006-01-02+15:04", "NPT 2006-01-02 15:04", "2006-01-02 MSK"]
-        {
+        for layout in [
+            "2006-01-02+03:00",
+            "2006-01-02+05:00",
+            "2006-01-02+15:04",
+            "NPT 2006-01-02 15:04",
+            "2006-01-02 MSK",
+            "2006-01-02 npt",
+        ] {
             assert!(DateLayout::new(layout, GO).is_err(), "{layout}");
         }
         assert!(DateLayout::new("yyyy-MM-dd HH:mm+02:00", MICROSOFT).is_err());

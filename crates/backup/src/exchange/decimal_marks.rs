@@ -19,6 +19,9 @@ impl DecimalMark {
         // Spreadsheets in some languages part thousands with spaces that do not break.
         // An ordinary space parts telephone numbers too, so it counts only before a decimal mark.
         let is_space = |it| matches!(it, '\u{a0}' | '\u{202f}') || it == ' ' && text.contains(decimal);
+        // So does a plus sign.
+        let text =
+            text.strip_prefix('+').filter(|rest| rest.contains(decimal) && !rest.starts_with('-')).unwrap_or(text);
         let text = text.replace(is_space, &thousands.to_string());
         let (whole, fraction) = text.split_once(decimal).unwrap_or((&text, ""));
         let are_digits = |group: &str| group.bytes().all(|it| it.is_ascii_digit());
@@ -59,7 +62,7 @@ impl NumericColumns {
     pub(super) fn note(&mut self, values: &[String]) {
         for (lead, text) in self.leads.iter_mut().zip(values).filter(|(_, text)| !text.trim().is_empty()) {
             let is_number = |text: &str| DecimalMark::Comma.reads(text) || DecimalMark::Point.reads(text);
-            let may_be_number = text.trim().starts_with(|it: char| it == '-' || it.is_ascii_digit());
+            let may_be_number = text.trim().starts_with(|it: char| matches!(it, '-' | '+') || it.is_ascii_digit());
             *lead +=
                 if may_be_number && (text.trim().parse::<f64>().is_ok() || is_number(text.trim())) { 1 } else { -1 };
         }
