@@ -9,7 +9,7 @@
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
 //!    No other disk of this member makes a promise afterwards; see `disk_generation`.
 //!    Among five, three peers will do if each has proven its own disk: a majority with this member in it has one of them too.
-//! 3. An operator vouches for it, or for a peer that knew of this run's lost disk. That may give up acknowledged
+//! 3. An operator vouches for it, or for a peer that knew of this run's lost disk or had yet to hear from this member. That may give up acknowledged
 //!    entries; see `given_up`.
 //!
 //! A run whose machine is loaded from a snapshot has passed the gate for a past that is no longer the latest. It ends.
@@ -215,7 +215,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.proven_by_operator += 1;
         // No more than a majority needs. The rest become learners, whose floors stop the group if this disk is lost too.
         let needed = self.peers_needed();
-        self.peers.iter_mut().for_each(|peer| peer.excuse(false));
+        for peer in &mut self.peers {
+            peer.excuse(false);
+            peer.was_unheard_at_vouching = peer.report.is_none();
+        }
         self.peers.iter_mut().filter(|peer| peer.has_lost_disk()).take(needed).for_each(|peer| peer.excuse(true));
         let after = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
         let first = first_of_new_era(after, now.wall, self.random.random());
@@ -226,6 +229,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         (self.replacing.must_ask_again, self.doubt) = (false, None);
         self.bind(Floor { end, learner: false });
         true
+    }
+
+    /// Only until the group has had a primary, since a disk that is lost later may have held what that acknowledged.
+    pub(crate) fn excuse_if_unheard_at_vouching(&mut self, member: MemberId) {
+        let vouching = self.disk_generation_of(self.config.member).vouching;
+        let is_leaderless = vouching.is_some_and(|it| self.log().end().term < it.first) && self.primary().is_none();
+        let has_room = self.peers.iter().filter(|peer| peer.is_excused()).count() < self.peers_needed();
+        let peer = self.peer_mut(member);
+        if std::mem::take(&mut peer.was_unheard_at_vouching) && peer.has_lost_disk() && has_room && is_leaderless {
+            peer.excuse(true);
+        }
     }
 
     /// Its peers wait at the gate, having lost their disks. Their reports stay fresh until they have passed it.

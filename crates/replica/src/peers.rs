@@ -38,6 +38,8 @@ pub(crate) struct Peer {
     pub(crate) report: Option<Report>,
     /// The run that had lost its disk when an operator vouched for this member's. A later loss needs a word of its own.
     excused: Option<Incarnation>,
+    /// It had not answered when the operator vouched, so that word holds for its first answer.
+    pub(crate) was_unheard_at_vouching: bool,
     /// It is resyncing, and needs the entries after this one until then.
     pub(crate) pin: Option<(LogIndex, Instant)>,
 }
@@ -58,6 +60,7 @@ impl Peer {
             reported_term: Term(0),
             report: None,
             excused: None,
+            was_unheard_at_vouching: false,
             pin: None,
         }
     }
@@ -68,6 +71,10 @@ impl Peer {
 
     pub(crate) fn excuse(&mut self, is_excused: bool) {
         self.excused = self.incarnation.filter(|_| is_excused);
+    }
+
+    pub(crate) fn is_excused(&self) -> bool {
+        self.excused.is_some()
     }
 
     /// Asks a run that is not known to prove itself, once in each tick.
@@ -257,6 +264,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.suspect_primary(from);
             self.note_new_run();
         }
+        self.excuse_if_unheard_at_vouching(from);
         self.note_unopposed(from);
         self.try_proof_by_peers();
     }

@@ -185,6 +185,20 @@ fn a_group_that_lost_two_disks_stops_until_an_operator_vouches() {
 }
 
 #[test]
+fn a_vouching_holds_for_lost_disks_that_had_not_answered_yet() {
+    for seed in 5..10 {
+        let (mut group, [survivor, first, second]) = lose_two_disks(seed, Group::crash);
+        [survivor, first, second].into_iter().for_each(|member| group.lose_power(member));
+        group.start(survivor);
+        group.run(1000);
+        assert!(group.vouch(survivor));
+        empty(&mut group, &[first, second]);
+        group.write(10);
+        group.settle();
+    }
+}
+
+#[test]
 fn vouching_for_a_survivor_excuses_no_later_loss() {
     let (mut group, [survivor, first, second]) = lose_two_disks(5, Group::crash);
     assert!(group.vouch(survivor));
