@@ -4,6 +4,15 @@
 groups:
   - name: waybill
     rules:
+      # Every other page needs a living process. The first half is for a job that scrapes several clusters.
+      - alert: WaybillNoRouterAnswers
+        expr: |
+          (count by (cluster) (last_over_time(waybill_router_info[6h])) unless count by (cluster) (waybill_router_info))
+            or on () absent(waybill_router_info)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No router answers"}
+
       - alert: WaybillGroupHasNoPrimary
         expr: |
           sum by (cluster, group) (waybill_primary * on (instance) group_left (cluster, group) waybill_node_info) == 0

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import urllib.error
 import urllib.request
@@ -231,3 +232,14 @@ def test_looking_at_a_transaction_leaves_it_open_and_settling_does_not(watched):
             notes.insert_one({}, session=session)
             assert (ask(""), ask("/look")) == ("aborted", "aborted")
         assert notes.count_documents({}) == 1
+
+
+@pytest.mark.parametrize(("alive", "pages"), [([], True), (["east"], True), (["east", "west"], False)])
+def test_a_cluster_with_no_living_router_pages(tmp_path, alive, pages):
+    series = [{"series": f'waybill_router_info{{cluster="{it}"}}', "values": "1x9" if it in alive else "1 stale"} for it in ("east", "west")]
+    firing = {"expr": 'group(ALERTS{alertstate="firing", severity="page"})', "eval_time": "3m"}
+    firing["exp_samples"] = [{"labels": "{}", "value": 1}] * pages
+    tests = [{"interval": "1m", "input_series": series, "promql_expr_test": [firing]}]
+    (tmp_path / "tests.json").write_text(json.dumps({"rule_files": [str(ROOT / "deploy/alerts.yml")], "tests": tests}))
+    promtool = shutil.which("promtool") or ROOT / "target/prometheus/bin/promtool"
+    subprocess.run([promtool, "test", "rules", tmp_path / "tests.json"], check=True)
