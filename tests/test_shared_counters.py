@@ -143,6 +143,27 @@ def test_incrementing_a_shared_document_still_prevents_write_skew(cluster, shard
     assert 10 in [count(sharded, doctor) for doctor in doctors]
 
 
+@pytest.mark.parametrize("by_a_write", [False, True])
+def test_a_match_that_a_hint_puts_first_is_still_first_when_a_sharer_commits(sharded, keys, begin, by_a_write):
+    events, order = sharded.database.events, [("number", -1)]
+    events.create_index(order)
+    events.insert_one({"number": 0})
+    reader, writer = begin(), begin()
+    take(sharded, keys[0], 1)
+    take(sharded, keys[0], 1, writer)
+    events.insert_one({"number": 1}, session=writer)
+    if by_a_write:
+        latest = events.find_one_and_update({}, {"$set": {"is_followed": True}}, hint=order, session=reader)
+    else:
+        latest = events.find_one({}, hint=order, session=reader)
+    writer.commit_transaction()
+    assert latest["number"] == 0
+    with pytest.raises(PyMongoError) as conflict:
+        take(sharded, keys[0], 1, reader)
+        reader.commit_transaction()
+    assert conflict.value.has_error_label(TRANSIENT)
+
+
 def test_a_transaction_that_reads_what_it_shared_sees_its_own_write_when_it_is_run_again(client, sharded, keys):
     tries = []
 

@@ -23,6 +23,11 @@ pub struct Query {
 }
 
 impl Query {
+    /// Whether one match is as good as another. A hint orders them too, by its index, so the first must then be shown to stay first.
+    pub fn takes_any_match(&self) -> bool {
+        self.sort.is_none() && self.hint.is_none()
+    }
+
     /// As `Measured::of`: the query and the projection to use in place of these.
     pub fn measured(&self, projection: Option<&Document>) -> waybill_document::Result<Option<(Self, Document)>> {
         let shared = |document: bson::RawDocumentBuf| Document::from(document.into_bytes());

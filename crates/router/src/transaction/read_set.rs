@@ -149,7 +149,7 @@ impl ReadSet {
         if target.only.is_some() || matched && rests_on_its_lock(route, change) {
             return;
         }
-        let hold = if matched && target.query.sort.is_none() { Hold::Lock } else { Hold::Nothing };
+        let hold = if matched && target.query.takes_any_match() { Hold::Lock } else { Hold::Nothing };
         self.note_query(route, &target.query, [(group, None)], hold);
     }
 

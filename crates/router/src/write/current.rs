@@ -29,7 +29,7 @@ pub(super) fn is_costly_to_check<'a>(statements: impl Iterator<Item = &'a Statem
         Change::Update { target, .. } | Change::Delete { target, .. } if target.only.is_none() => Some(&target.query),
         _ => None,
     });
-    searches.enumerate().any(|(place, query)| place >= SEARCHES_MAX || query.sort.is_some())
+    searches.enumerate().any(|(place, query)| place >= SEARCHES_MAX || !query.takes_any_match())
 }
 
 /// A lock shows that a match is current, but not that it comes first, nor that there is none. An insert meets the latest
@@ -39,7 +39,7 @@ pub(super) fn unlocked<'a>(group: GroupId, change: &'a Change, result: &Statemen
     match result {
         _ if target.only.is_some() || !Rule::CheckMissesAreCurrent.holds() => None,
         StatementResult::Departed { result, .. } => unlocked(group, change, result),
-        StatementResult::Done { matched: true, .. } if target.query.sort.is_none() => None,
+        StatementResult::Done { matched: true, .. } if target.query.takes_any_match() => None,
         StatementResult::SearchTooLong | StatementResult::Next => None,
         _ => Some(Unlocked { group, query: &target.query, limit: None, is_error: result.is_error() }),
     }

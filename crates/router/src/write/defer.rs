@@ -21,7 +21,7 @@ impl Operation {
         let (WriteOp::Update { query, update, multi: false, image, .. }, Some(_)) = (write, copies.peek()) else {
             return None;
         };
-        if query.sort.is_some() || query.hint.is_some() || write.bytes() > Locked::BYTES_MAX {
+        if !query.takes_any_match() || write.bytes() > Locked::BYTES_MAX {
             return None;
         }
         // Any match would be a right answer, but applications expect the one that the group would have found first.

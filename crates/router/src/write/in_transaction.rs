@@ -148,7 +148,7 @@ impl Operation {
         let traits = RoundTraits {
             // The pages that come with locks are all taken at one time; see `Scan::lock`.
             is_movable: is_simple || changes().all(|change| rests_on_its_lock(route, change)),
-            takes_any_match: round.has_one_statement() || !changes().any(is_sorted),
+            takes_any_match: round.has_one_statement() || !changes().any(wants_first_match),
             is_repeatable: is_simple && postings.is_empty(),
             ahead_at: ahead.as_ref().map(|ahead| ahead.time),
         };
@@ -303,7 +303,7 @@ fn number_after(write: &mut Write, notice: &Written) {
     }
 }
 
-fn is_sorted(change: &Change) -> bool {
+fn wants_first_match(change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) | Change::Fail(_) | Change::Reserve(_) => false,
         Change::WriteAs(_) | Change::Replicate(_) => false,
@@ -313,7 +313,7 @@ fn is_sorted(change: &Change) -> bool {
         | Change::Miss
         | Change::MissTentatively => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
-            target.query.sort.is_some()
+            !target.query.takes_any_match()
         }
     }
 }

@@ -105,7 +105,7 @@ fn latest_match(
     target: &Target,
 ) -> Result<Option<(DocumentKey, Arc<Filter>)>> {
     let search = statement::search_for(env, log, data, context.at(Timestamp::MAX), target)?;
-    if search.may_have_twins {
+    if search.may_have_twins || !target.query.takes_any_match() && search.point().is_none() {
         return Ok(None);
     }
     let own = context.attempt.and_then(|attempt| txns.open().get(attempt)).map(|open| &open.writes);

@@ -50,7 +50,7 @@ impl Scan {
         let query = &self.plan.query;
         match &self.plan.yields {
             _ if self.route.binding().is_capped() => None,
-            _ if query.sort.is_some() || query.hint.is_some() || self.streams.len() > GROUPS_MAX => None,
+            _ if !query.takes_any_match() || self.streams.len() > GROUPS_MAX => None,
             Yield::Documents => Some(&[]),
             Yield::Projected(projection) => Some(projection),
             _ => None,
