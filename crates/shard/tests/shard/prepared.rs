@@ -75,6 +75,31 @@ fn a_batch_of_decisions_reruns_only_a_turns_worth_of_the_reads_that_wait() {
 }
 
 #[test]
+fn a_plain_write_that_has_waited_passes_over_nothing_that_was_prepared_meanwhile() {
+    let take = |filter| update(filter, rawdoc! { "$inc": { "count": 1 } });
+    for changes in [vec![take(rawdoc! { "count": 0 })], vec![add_one(0), add_one(1)]] {
+        let mut primary = with_stock(1);
+        let (mut taking, is_batch) = (primary.begin(), changes.len() > 1);
+        primary.write_in(&mut taking, add_one(0));
+        let Request::Write(mut write) = primary.alone(Change::Miss) else { panic!("not a write") };
+        write.statements = (0..).zip(changes).map(|(number, change)| Statement { number, change }).collect();
+        let waiting = primary.send(Request::Write(write));
+        let mut adding = primary.begin();
+        primary.write_in(&mut adding, Change::Insert(bytes(rawdoc! { "_id": 1, "count": 0 })));
+        let [added, taken] = [&adding, &taking].map(|it| prepare(&mut primary, it));
+        primary.call(taken).unwrap();
+        primary.pass(5);
+        primary.call(added).unwrap();
+        let Ok(Reply::Written(written)) = primary.await_answer(waiting) else { panic!("refused") };
+        let last = written.results.last().unwrap();
+        assert!(
+            matches!(last, StatementResult::Done { matched: true, .. })
+                || !is_batch && *last == StatementResult::SearchTooLong
+        );
+    }
+}
+
+#[test]
 fn a_crowd_of_waiting_writers_is_reviewed_a_turns_worth_at_a_time() {
     let mut primary = with_stock(1);
     let sharers = sharers(&mut primary, 50, 1);
