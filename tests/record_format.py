@@ -2,8 +2,9 @@
 
     WAYBILL=PATH_TO_THAT_RELEASE .venv/bin/python tests/record_format.py N
 
-Format 29 is of f7cc7526, 30 of e52a04ea, and 31 of 6f5f76c9. Part of the data is in the stores and part only in the logs. Every process
+Format 29 is of f7cc7526, 30 of e52a04ea, 31 of 6f5f76c9, and 32 of 5bed3c7c. Part of the data is in the stores and part only in the logs. Every process
 is killed with two commits and two moves under way. From 30 on there are more kinds of collection and index, a backup and an archive.
+From 32 on that backup is the end of a chain, and there are a refined key and a unique index that spans groups.
 """
 
 import copy
@@ -24,7 +25,7 @@ from bson import Decimal128, Int64, MaxKey
 from harness import WAYBILL, Cluster, eventually, shard, transaction_id
 
 # Each format's. The catalog stores the nodes' addresses, and they follow from the port.
-PORTS = {29: 19029, 30: 19040, 31: 19050}
+PORTS = {29: 19029, 30: 19040, 31: 19050, 32: 19060}
 ADMIN = {"username": "admin", "password": "admin-of-29"}
 CLERK = {"username": "clerk", "password": "clerk-of-29", "authSource": "freight"}
 PORTER = {"username": "porter", "password": "porter-of-30", "authSource": "freight"}
@@ -120,6 +121,16 @@ def fill_with_later_kinds(db):
     db.readings.insert_many({"_id": key, "at": noon.replace(minute=key), "sensor": {"site": "oslo", "bay": key % 2}} for key in range(20))
 
 
+def fill_with_kinds_of_32(db):
+    shard(db.parcels).create_index("label", unique=True)
+    db.parcels.insert_many({"_id": key, "label": f"L-{key}"} for key in range(30))
+    db.client.admin.command("shardCollection", db.bills.full_name, key={"customer": 1})
+    db.bills.insert_many({"_id": key, "customer": key % 2, "day": key} for key in range(30))
+    db.bills.create_index([("customer", 1), ("day", 1)])
+    db.client.admin.command("refineCollectionShardKey", db.bills.full_name, key={"customer": 1, "day": 1})
+    db.client.admin.command("split", db.bills.full_name, middle={"customer": 1, "day": 15})
+
+
 def tool(cluster, command, *arguments):
     """The command line of one that is run as the administrator, whose password is in WAYBILL_PASSWORD."""
     return [WAYBILL, command, "--uri", cluster.uri.replace("//", f"//{ADMIN['username']}@"), *map(str, arguments)]
@@ -212,10 +223,11 @@ def main():
     os.environ["WAYBILL_ADMIN_PASSWORD"] = os.environ["WAYBILL_PASSWORD"] = ADMIN["password"]
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryDirectory() as copies:
         cluster, backup, archive, archiver = Cluster(Path(directory), PORTS[format_]), Path(copies, "backup"), Path(copies, "archive"), None
+        earlier = Path(copies, "earlier")
         settings = ["--set=auth=true", "--set=test_commands=true", "--set=cache_mib=64", "--set=log_retention_mib=1"]
 
         def back_up():
-            subprocess.run(tool(cluster, "backup", "--out", backup), check=True)
+            subprocess.run(tool(cluster, "backup", "--out", backup, *(["--since", earlier] if format_ >= 32 else [])), check=True)
             await_archived(routers[0], archive)
             archiver.terminate()
             archiver.wait()
@@ -227,10 +239,14 @@ def main():
             fill(routers[0])
             if format_ >= 30:
                 fill_with_later_kinds(routers[0].freight)
+            if format_ >= 32:
+                fill_with_kinds_of_32(routers[0].freight)
             flush(cluster)
             if format_ >= 30:
                 archiver = subprocess.Popen(tool(cluster, "backup", "--follow", "--out", archive, "--every-s", 1))
                 await_archived(routers[0], archive)
+            if format_ >= 32:
+                subprocess.run(tool(cluster, "backup", "--out", earlier), check=True)
             change(routers[0].freight)
             expected = leave_things_under_way(routers, back_up if archiver else dict)
             processes = cluster.processes()

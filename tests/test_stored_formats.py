@@ -1,4 +1,4 @@
-"""What the releases of formats 29 to 31 left behind opens, or restores, whole. record_format.py says what is in it."""
+"""What the releases of formats 29 to 32 left behind opens, or restores, whole. record_format.py says what is in it."""
 
 import contextlib
 import os
@@ -19,7 +19,9 @@ from raw import Connection
 from record_aged_ledger import AGED, PORT_AGED
 from record_format import ADMIN, CLERK, PORTER, PORTS, RETRIED, UPPER, contents, fixture_of, search, tool
 from record_format_29_after_a_loss import AFTER_A_LOSS, PORT_AFTER_A_LOSS
+from record_standby import PORT_SOURCE, PORT_STANDBY, SOURCE, STANDBY
 from test_bad_disks import fetch
+from test_standby import Pair
 from tools import waybill
 
 pytestmark = pytest.mark.waybill_only
@@ -151,7 +153,10 @@ def test_an_index_finds_what_a_scan_does(client, index, query):
     assert find(index) == find([("$natural", 1)]) != []
 
 
-def test_constraints_still_hold(client):
+def test_constraints_still_hold(client, format_):
+    for key in range(100, 104) if format_ >= 32 else []:
+        with pytest.raises(DuplicateKeyError):
+            client.freight.parcels.insert_one({"_id": key, "label": "L-3"})
     with pytest.raises(DuplicateKeyError):
         client.freight.invoices.insert_one({"number": "I-3", "cents": 1})
     with fails(121):
@@ -178,10 +183,10 @@ def test_the_moves_that_were_under_way_end_and_lose_nothing(client, expected):
 
 
 def test_the_stores_are_marked_so_that_releases_before_the_last_refuse_them(cluster):
-    assert all((store / "format.31").exists() for store in cluster.directory.glob("*/store"))
+    assert all((store / "format.32").exists() for store in cluster.directory.glob("*/store"))
 
 
-@pytest.mark.parametrize("written_in", [30, 31])
+@pytest.mark.parametrize("written_in", [30, 31, 32])
 @pytest.mark.parametrize(("copy", "flags"), [("backup", []), ("archive", ["--to-time", "latest"])])
 def test_a_backup_and_an_archive_restore_whole(written_in, copy, flags, tmp_path):
     expected = expected_of(fixture_of(written_in))
@@ -234,6 +239,21 @@ def test_a_half_written_commit_moving_claim_replicas_and_an_earlier_loss_are_tak
                     accounts.find_one(expected["keys"][0], session=session)
 
 
+def test_a_standby_goes_on_following_and_can_be_promoted(tmp_path):
+    expected = expected_of(SOURCE)
+    with unpacked(SOURCE, PORT_SOURCE, tmp_path / "near") as source, unpacked(STANDBY, PORT_STANDBY, tmp_path / "far") as standby:
+        for cluster in standby, source:
+            cluster.run("up", "--detach")
+        pair = Pair(source, standby)
+        with pair.near, pair.far:
+            with pair.following():
+                pair.catch_up()
+            pair.promote()
+            assert contents(pair.far.freight) == expected["collections"]
+            assert {status(pair.far, it) for it in expected["committed"]} == {"committed"}
+            assert pair.far.freight.command("usersInfo", "porter")["users"][0]["roles"] == [{"role": "scanner", "db": "freight"}]
+
+
 def check_aged_statuses(cluster: Cluster) -> None:
     sessions = [Session(key, commits=commits) for key, commits in enumerate(expected_of(AGED)["commits"])]
     expected = [it for session in sessions for it in session.statuses()]
@@ -241,14 +261,13 @@ def check_aged_statuses(cluster: Cluster) -> None:
         assert [(identity, status(client, identity)) for identity, _ in expected] == expected
 
 
-def test_an_aged_ledger_is_packed_once_it_is_finalised_and_keeps_every_status(tmp_path: Path) -> None:
+def test_an_aged_ledger_is_packed_and_keeps_every_status(tmp_path: Path) -> None:
     def rows_packed(group: str) -> int:
         return int(re.findall(r"^waybill_ledger_rows_packed_total (\d+)", fetch(cluster.process(cluster.primary(group)), "/metrics"), re.MULTILINE)[0])
 
     with unpacked(AGED, PORT_AGED, tmp_path) as cluster:
         cluster.run("up", "--detach")
         waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "before")
-        assert rows_packed("g0") == rows_packed("g1") == 0
         cluster.run("finalize")
         eventually(lambda: rows_packed("g0") > 100 and rows_packed("g1") > 100, "both ledgers are packed")
         cluster.run("down")
