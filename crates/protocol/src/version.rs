@@ -20,8 +20,6 @@ impl VersionGate {
     pub const UPTIMES: Self = Self(32);
     /// A router's threads share a connection to each node, which holds messages to share packets. It too goes by the peer's build.
     pub const CHANNELS: Self = Self(32);
-    /// A primary may ask its secondaries how late their echoes to each other are.
-    pub const DELAYS: Self = Self(32);
     /// A primary tells a member that resyncs whether its commits are slower than usual.
     pub const STRAIN_REPORTS: Self = Self(32);
     /// The balancer's settings may have the hours in which it begins moves.
@@ -55,8 +53,6 @@ impl VersionGate {
     pub const READ_LOCK_HINTS: Self = Self(32);
     /// A primary tells routers how long it has had their requests, and how late new work is.
     pub const TIMINGS: Self = Self(32);
-    /// Decisions, their replies and retryable writes' claims may wait for other traffic.
-    pub const RIDERS: Self = Self(32);
     /// The claim placement names the busy groups, and the zone that each group is led from.
     pub const CLAIM_CONDITIONS: Self = Self(32);
     /// A retryable write may carry its own claim, to a group that has all of its session's claim replicas.
@@ -67,12 +63,8 @@ impl VersionGate {
     pub const CONFLICT_HOLDERS: Self = Self(32);
     /// A shared increment may add decimals, be held to a validator, and show fields that no increment changes.
     pub const WIDER_SHARES: Self = Self(32);
-    /// A unique index may span its collection's groups.
-    pub const SPANNING_INDEXES: Self = Self(32);
     /// Groups store the cluster's mode, and take a follower's changes.
     pub const STANDBYS: Self = Self(32);
-    /// A sharded collection may have a coming shard key, and a layout the lengths of its earlier keys.
-    pub const REFINED_KEYS: Self = Self(32);
     /// A router tells a new collection's group that its name has no receipts yet.
     pub const NEW_NAMES: Self = Self(32);
     /// A lost document may be put back only if its `_id` has not been deleted since a time.

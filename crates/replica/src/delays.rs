@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use waybill_protocol::{Instant, MemberId, VersionGate};
+use waybill_protocol::{Instant, MemberId};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -141,10 +141,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.delays.note_outpaced(self.now);
             }
         }
-        if is_spread
-            && VersionGate::DELAYS.is_open_at(self.config.required_format)
-            && self.echoes.delay_but_for(self.config.member).is_some_and(|least| least >= MARGIN / 2)
-        {
+        if is_spread && self.echoes.delay_but_for(self.config.member).is_some_and(|least| least >= MARGIN / 2) {
             self.send_to_all(&Body::RequestDelay);
         }
         self.favour_quick_secondary();

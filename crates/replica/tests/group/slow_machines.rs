@@ -1,7 +1,7 @@
 //! Members whose machines are some milliseconds slower than the others. Times are simulated, so they are exact.
 
 use rand::Rng;
-use waybill_protocol::{MemberId, OLDEST_FORMAT, Place};
+use waybill_protocol::{MemberId, Place};
 use waybill_replica::ProcessorUse;
 
 use crate::harness::{ALL, Group};
@@ -190,13 +190,4 @@ fn delay_that_follows_the_lead_moves_it_ever_more_seldom() {
     };
     let changes = [(); 2].map(|()| run(&mut group, 600_000, follow));
     assert!(changes[0] <= 12 && changes[1] <= 3, "{changes:?} in each ten minutes");
-}
-
-#[test]
-fn no_primary_asks_for_delays_until_the_upgrade_is_finalised() {
-    let mut group = steady_group(9);
-    let [old, ..] = group.roles();
-    group.replica(old).require_format(OLDEST_FORMAT);
-    group.members[old].delay_ms = 10;
-    assert_eq!(run(&mut group, 10_000, |_| {}), 0);
 }

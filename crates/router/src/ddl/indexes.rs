@@ -183,9 +183,6 @@ impl Ddl {
             };
         }
         let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
-        if let Some(shard_key) = next.layout.pattern()? {
-            self.admit_spanning(&next, &shard_key).await?;
-        }
         let _admitted = self.admit_growth(entry, &next).await?;
         if !self.store_entry(&next).await? {
             return Ok(None);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, ComingKey, Layout, Route};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, KeySpan, VersionGate, Writer};
+use waybill_protocol::{Document, KeySpan, Writer};
 
 use super::global::Builder;
 use super::{Ddl, DdlCommand, unfinished};
@@ -36,9 +36,6 @@ impl Ddl {
             let entry = route.entry();
             if entry.is_refined_to(&pattern)? {
                 return self.put_to_use(entry).await.map_err(unfinished);
-            } else if !self.is_open(VersionGate::REFINED_KEYS).await? {
-                let message = "refineCollectionShardKey needs the upgrade to be finalised";
-                return Err(Cause::new(Code::CommandNotSupported, message));
             }
             match (&entry.coming_shard_key, entry.builds().first()) {
                 (Some(coming), _) if *coming == wanted => self.finish_refinement(entry, coming).await?,

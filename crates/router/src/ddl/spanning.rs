@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_catalog::{CollectionEntry, Route};
-use waybill_document::{Code, FilterCache, KeyPattern, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::request::AwaitIndex;
-use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp, VersionGate};
+use waybill_protocol::{CheckKeys, CheckedKey, GroupId, IndexId, ListKeys, SealIndex, Timestamp};
 
 use super::{Chore, Ddl, DdlCommand};
 use crate::error::{Cause, Fault, is_outage};
@@ -29,19 +29,6 @@ struct Listing {
 }
 
 impl Ddl {
-    /// Comes before a change after which the entry would have this shard key. A group of format 31 would not clear its writes.
-    pub(super) async fn admit_spanning(&self, next: &CollectionEntry, shard_key: &KeyPattern) -> Result<(), Cause> {
-        match next.spanning_indexes(shard_key, &FilterCache::default())?.first() {
-            Some(index) if !self.is_open(VersionGate::SPANNING_INDEXES).await? => {
-                let name = index.spec.name();
-                let message =
-                    format!("the unique index {name} would span groups, which needs the upgrade to be finalised");
-                Err(Cause::new(Code::CannotCreateIndex, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// For a build that every group has finished. Gives the error that names a duplicate, if it has any.
     pub(super) async fn find_duplicate_across_groups(
         &self,

@@ -68,7 +68,6 @@ impl Ddl {
                 self.check_members(group, version).await?;
             }
         }
-        self.check_none_is_kept().await?;
         self.raise_group(GroupId::CATALOG, version).await?;
         self.park(HoldPoint::FinalizeBegun, &[]).await;
         for group in self.load_groups().await? {

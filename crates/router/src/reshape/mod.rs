@@ -48,7 +48,6 @@ pub(crate) struct Local {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
     ReadPrimaryZone,
-    ReleaseArrived(GroupId),
     ReviewHeavyKeys(CollectionId),
     TellLaggard(GroupId),
     TellIfDropped(GroupId, CollectionId),

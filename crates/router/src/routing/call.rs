@@ -1,7 +1,7 @@
 //! Requests to the groups that the directory lists, with what an `Install` must carry of the cache.
 
 use waybill_protocol::request::Decide;
-use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, GroupId, Request, VersionGate};
+use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, GroupId, Request};
 
 use super::Routing;
 use crate::runtime::{Call, Calls, Watch};
@@ -22,7 +22,7 @@ impl Routing {
     }
 
     pub(crate) fn takes_riders(&self, group: GroupId) -> bool {
-        self.has_found_open(VersionGate::RIDERS) && self.is_link_busy(group)
+        self.is_link_busy(group)
     }
 
     fn complete(&self, group: GroupId, request: &mut Request) {

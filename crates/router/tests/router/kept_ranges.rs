@@ -1,4 +1,4 @@
-//! A cluster of format 31 whose donor has kept a range, and whose upgrade has not been finalised.
+//! A cluster of format 31 whose donor has kept a range.
 
 use std::time::Duration;
 
@@ -6,18 +6,16 @@ use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{KeptRange, NEWEST_FORMAT, Request, Timestamp, Transfer, encode};
 use waybill_router::*;
-use waybill_storage::MemoryStore;
 
 use crate::arrivals::{all_ids, site};
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
-/// Site 0 has gone from g0 to g1, which has a member down. Also gives that member's disk.
-fn with_kept_range() -> (Cluster, MemoryStore) {
+/// Site 0 has gone from g0 to g1, which has a member down.
+fn with_kept_range() -> Cluster {
     let balancer_period = Some(Duration::from_millis(100));
     let mut cluster = Cluster::configured(3, |it| Config { newest_format: 31, balancer_period, ..it }).with_pallets();
     cluster.pass(500);
-    let lagging = cluster.store_of(G1);
     cluster.requests.clear();
     let step = |request: &Request| if let Request::Transfer(step) = request { Some(*step.clone()) } else { None };
     cluster
@@ -39,7 +37,7 @@ fn with_kept_range() -> (Cluster, MemoryStore) {
     cluster.leave_a_member_behind(G1);
     cluster.heal();
     cluster.upgrade_routers();
-    (cluster, lagging)
+    cluster
 }
 
 fn is_check(step: &Transfer) -> bool {
@@ -58,43 +56,13 @@ fn copies_in_donor(cluster: &mut Cluster) -> u64 {
 }
 
 #[test]
-fn a_kept_range_stays_whole_and_holds_up_finalising_until_its_member_is_back() {
-    let (mut cluster, _) = with_kept_range();
+fn a_range_that_was_kept_is_swept_and_no_document_is_lost() {
+    let mut cluster = with_kept_range();
     cluster.elect(G0);
-    cluster.set_spare(G0, 1 << 20);
-    assert_eq!(cluster.try_to_move(site(0), "g0"), Err(Code::UnsatisfiableWriteConcern));
-    assert_eq!(finalize(&mut cluster), Err(Code::IllegalOperation));
-    assert_eq!(copies_in_donor(&mut cluster), 101);
-
-    cluster.try_to_move(site(2), "g0").unwrap();
-    let namesake = cluster.start(0, async |it| it.write(insert(rawdoc! { "_id": 60, "site": 2 })).await);
-    cluster.pass(1000);
-    assert!(!namesake.is_done());
-
     cluster.elect(G1);
-    cluster.finish(namesake).unwrap();
-    assert_eq!((copies_in_donor(&mut cluster), finalize(&mut cluster)), (2, Ok(())));
-    assert_eq!(cluster.read_all().unwrap().len(), all_ids().len() + 1);
-}
-
-#[test]
-fn its_donor_is_not_removed_meanwhile() {
-    let (mut cluster, _) = with_kept_range();
-    cluster.set_disk_full(G0, true);
-    let remove = async |it: Client| it.begin().await?.balancer().remove_group("g0").await;
-    cluster.run(0, remove).unwrap();
-    cluster.pass(8000);
-    assert_eq!((cluster.run(0, remove).unwrap().state, copies_in_donor(&mut cluster)), (RemovalState::Ongoing, 101));
-}
-
-#[test]
-fn a_vouched_recipient_is_left_for_the_older_build_to_refill() {
-    let (mut cluster, lagging) = with_kept_range();
-    cluster.vouch_for(G1, lagging);
-    assert_eq!(cluster.read_all(), Err(Code::HostUnreachable));
-    assert_eq!(
-        (finalize(&mut cluster), cluster.accept_loss("g1")),
-        (Err(Code::IllegalOperation), Err(Code::IllegalOperation))
-    );
-    assert_eq!(copies_in_donor(&mut cluster), 101);
+    assert_eq!(finalize(&mut cluster), Ok(()));
+    assert_eq!(copies_in_donor(&mut cluster), 0);
+    assert_eq!(cluster.read_all().unwrap().len(), all_ids().len());
+    cluster.try_to_move(site(0), "g0").unwrap();
+    assert_eq!(cluster.read_all().unwrap().len(), all_ids().len());
 }

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use bson::{RawBsonRef, rawdoc};
 use bytes::Bytes;
+use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{
-    CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_NUMBERS, Read, Request, SessionId, TransactionId,
+    Change, CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_NUMBERS, Query, Read, Request, SessionId,
+    Target, TransactionId,
 };
 use waybill_router::{Config, Inquiry, Mode, RangeChoice, RemovalState, Sought, Status};
 use waybill_storage::Table;
@@ -172,23 +174,20 @@ fn rows(cluster: &Cluster, group: GroupId) -> [usize; 2] {
 }
 
 #[test]
-fn an_old_ledger_is_packed_only_once_the_upgrade_is_finalised_and_through_elections() {
-    let (mut cluster, mut history) = (with_format(31), History::default());
+fn a_listing_of_packs_is_exact_through_an_upgrade_and_elections() {
+    let (mut cluster, mut history) = (with_format(32), History::default());
     history.extend(&mut cluster, 70);
     history.fence_ahead(&mut cluster);
     cluster.pass(1000);
-    assert!(matches!(rows(&cluster, G0), [(10..), 0]));
     history.check(&mut cluster);
     // The check has tried the fenced numbers. The session goes on in the block of the last.
     history.highest[0] = history.fenced.last().unwrap().number;
 
-    // Each step then packs one row.
     cluster.rows_per_turn = 1;
     [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
     finalize(&mut cluster);
     let (mut listing, before) = (Listing::certain(), history.commits());
-    assert!(rows(&cluster, G0)[0] > 0);
-    while listing.turn(&mut cluster) || rows(&cluster, G0)[0] > 0 {
+    while listing.turn(&mut cluster) {
         history.extend(&mut cluster, 1);
         cluster.elect(G0);
         cluster.pass(25);
@@ -201,7 +200,7 @@ fn an_old_ledger_is_packed_only_once_the_upgrade_is_finalised_and_through_electi
 
 #[test]
 fn packs_outlast_a_move_a_removal_and_a_restore() {
-    for (format, finalizes) in [(31, false), (31, true), (32, false)] {
+    for (format, finalizes) in [(32, false), (32, true), (NEWEST_FORMAT, false)] {
         let (mut cluster, mut history) = (with_format(format), History::default());
         history.extend(&mut cluster, 40);
         if finalizes {
@@ -334,6 +333,14 @@ fn a_router_that_starts_in_a_restored_cluster_reads_no_block_unless_format_31_re
         let mut cluster = with_format(format);
         for batch in [earlier.to_vec(), later.to_vec(), naming.clone()] {
             cluster.run(0, async |it| it.begin().await?.admin().restore_outcomes(batch).await).unwrap();
+            if format == 31 {
+                // That format left no note that it keeps each session's highest number.
+                let target = Target {
+                    query: Query { filter: bytes(rawdoc! { "_id": "h" }), sort: None, hint: None },
+                    only: None,
+                };
+                cluster.change_catalog(SystemCollection::Outcomes, Change::Delete { target, image: false });
+            }
             finalize(&mut cluster);
         }
         let reads_blocks = Rc::new(Cell::new(false));

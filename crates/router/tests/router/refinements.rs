@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bson::{RawBson, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{GroupId, NEWEST_FORMAT, OLDEST_FORMAT, Request, SessionId, TransactionId, Transfer};
+use waybill_protocol::{GroupId, Request, SessionId, TransactionId, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -177,16 +177,6 @@ fn racing_upserts_by_the_first_key_make_one_document_though_they_would_insert_in
         assert_eq!(rivals.map(|rival| cluster.finish(rival).unwrap().matched).iter().sum::<u64>(), 1);
         assert_eq!(cluster.counts(), [0, 2]);
     }
-}
-
-#[test]
-fn no_key_is_refined_until_the_upgrade_is_finalised() {
-    let mut cluster =
-        indexed(Cluster::configured(3, |config| Config { newest_format: OLDEST_FORMAT, ..config }).split_by_site(), 1);
-    cluster.upgrade_routers();
-    assert_eq!(refine(&mut cluster, by_bin()).unwrap_err().cause.code, Code::CommandNotSupported);
-    cluster.run(0, async |client| client.begin().await?.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await).unwrap();
-    refine(&mut cluster, by_bin()).unwrap();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{CommitRequest, GroupId, OLDEST_FORMAT, Request, TransactionId};
+use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
 use waybill_router::{Config, Status};
 
 use crate::claims::{TOO_LATE, failure, statement};
@@ -190,18 +190,4 @@ fn a_decision_that_is_held_back_outlives_its_primary_and_its_router() {
         cluster.pass_until(Cluster::is_quiet);
         assert_eq!(cluster.status(1, numbered(0, 3)), Status::Committed);
     }
-}
-
-#[test]
-fn nothing_rides_until_the_upgrade_is_finalised() {
-    let config = |config| Config { riders_from_departures: 0, newest_format: OLDEST_FORMAT, ..config };
-    let mut cluster = Cluster::configured(0, config);
-    cluster.members_format = OLDEST_FORMAT;
-    (0..5).for_each(|group| cluster.add_group(group));
-    cluster.upgrade_routers();
-    let mut cluster = cluster.split_by_site().stocked();
-    (1..=2).for_each(|number| _ = write_in_each_session(&mut cluster, number));
-    commit_move(&mut cluster, numbered(0, 3));
-    cluster.pass_until(Cluster::is_quiet);
-    assert_eq!((count_decisions(&cluster), cluster.riders.len()), (2, 0));
 }

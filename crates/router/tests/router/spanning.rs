@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Clearance, GlobalRequest, GroupId, NEWEST_FORMAT, OLDEST_FORMAT, Request, Write, WriteScope};
+use waybill_protocol::{Clearance, GlobalRequest, GroupId, Request, Write, WriteScope};
 use waybill_router::*;
 
 use crate::changes::{die_at_every_step, on, put};
@@ -211,24 +211,6 @@ fn every_value_stays_held_once_its_index_shard_has_been_removed() {
         on(&mut cluster, 1, async |it| it.ddl().locate(STOCK, &[0, 2].map(|it| bytes(rawdoc! { "site": it }))).await);
     assert_eq!(owners.unwrap(), ["g0", "g2"]);
     assert_eq!(refusals(&mut cluster, 2), 1500);
-}
-
-#[test]
-fn no_index_spans_groups_until_an_upgrade_is_finalised() {
-    let mut cluster = Cluster::new(0);
-    cluster.members_format = OLDEST_FORMAT;
-    cluster.add_group(0);
-    cluster.members_format = NEWEST_FORMAT;
-    let shard = |cluster: &mut Cluster, namespace: &'static str| {
-        on(cluster, 0, async move |it| it.ddl().shard_collection(namespace, bytes(rawdoc! { "site": 1 }), false).await)
-    };
-    on(&mut cluster, 0, create_index).unwrap();
-    assert_eq!(shard(&mut cluster, STOCK), Err(Code::CannotCreateIndex));
-    on(&mut cluster, 0, async |it| it.ddl().drop_indexes(STOCK, IndexChoice::All).await).unwrap();
-    shard(&mut cluster, STOCK).unwrap();
-    assert_eq!(on(&mut cluster, 0, create_index).map(drop), Err(Code::CannotCreateIndex));
-    assert_eq!(on(&mut cluster, 0, async |it| it.ddl().finalize_upgrade(NEWEST_FORMAT.into()).await), Ok(true));
-    on(&mut cluster, 0, create_index).unwrap();
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub(super) fn serve_cluster(
         }
         ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
             let version = version::raise(store, log, env.config().required_format, *at_least)?;
-            // Finalising waits until no range is kept, so only an old disk that was vouched for can have one.
+            // Only a store of format 31 can have one.
             data.release_kept(log, |_| VersionGate::WHOLE_ARRIVALS.is_open_at(version));
             (Reply::Version(version), if Rule::ReplicateVersion.holds() { Safety::Fresh } else { Safety::Now })
         }

@@ -7,7 +7,7 @@ use waybill_document::Code;
 use waybill_protocol::*;
 use waybill_protocol::{AbortReason, request};
 use waybill_shard::{Definitions, ShardConfig};
-use waybill_storage::{Scan, Store, Table};
+use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
 use crate::primary::*;
 
@@ -316,6 +316,23 @@ fn age(primary: &mut Primary, numbers: u64) -> Vec<TransactionId> {
     ids
 }
 
+/// Stores the closed blocks of these writes as format 31 did: a row for each, with five bitmaps.
+fn loosen(primary: &mut Primary, ids: &[TransactionId]) {
+    let mut batch = Batch::default();
+    batch.push(Mutation::DeleteRange { table: Table::Records, start: b"M", end: b"N" });
+    for block in ids.chunk_by(|one, next| one.number / BLOCK_NUMBERS == next.number / BLOCK_NUMBERS).rev().skip(1) {
+        let mut bits = Vec::<u8>::new();
+        for place in block.iter().map(|id| (id.number % BLOCK_NUMBERS) as usize) {
+            bits.resize(place / 8 + 1, 0);
+            bits[place / 8] |= 1 << (place % 8);
+        }
+        let key = [b"l".as_slice(), &block[0].session.0, &(block[0].number / BLOCK_NUMBERS).to_be_bytes()].concat();
+        let value = encode(&[&bits[..], &bits, &[], &[], &[]]);
+        batch.push(Mutation::Put { table: Table::Records, key: &key, value: &value });
+    }
+    primary.store.apply_entry(&batch.into_entry()).unwrap();
+}
+
 fn ledger_bytes(primary: &Primary) -> usize {
     let bytes_of = |kind: u8| {
         let (start, end) = (&[kind], &[kind + 1]);
@@ -331,12 +348,12 @@ fn sixty_groups_keep_under_two_bytes_for_a_write_and_pack_an_old_ledger_in_slice
     const NUMBERS: u64 = 100_000;
     let config = ShardConfig { required_format: NEWEST_FORMAT, rows_per_turn: 10, ..ShardConfig::default() };
     let [mut old, mut new] = [(); 2].map(|()| Primary::new(config.clone()));
-    new.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
     let [ids, _] = [&mut old, &mut new].map(|primary| age(primary, NUMBERS));
+    loosen(&mut old, &ids);
     let per_write = |primary: &Primary| 60.0 * ledger_bytes(primary) as f64 / NUMBERS as f64;
     assert!(per_write(&old) > 15.0 && per_write(&new) < 2.0, "{} and {}", per_write(&old), per_write(&new));
 
-    old.call(request::RaiseVersion(NEWEST_FORMAT)).unwrap();
+    old.fail_over();
     let (loose, mut packed) = (records(&old, b'l') as u64, 0);
     while records(&old, b'l') > 0 {
         old.pass(1);

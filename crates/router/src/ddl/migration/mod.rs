@@ -6,7 +6,6 @@
 mod active_window;
 mod carry;
 mod holdings;
-mod kept;
 mod moves;
 mod precedence;
 mod settings;
