@@ -102,6 +102,21 @@ def test_a_view_shows_only_what_it_was_made_to(db, holder):
     assert own.mine.count_documents({}) == 4
 
 
+@pytest.mark.waybill_only
+def test_an_earlier_time_shows_nothing_that_a_view_has_since_hidden(db, holder):
+    db.staff.insert_one({"_id": 1, "pay": 100})
+    db.create_collection("inner", viewOn="staff", pipeline=[])
+    db.create_collection("names", viewOn="inner", pipeline=[])
+    before = db.command("insert", "spare", documents=[{}])["operationTime"]
+    db.command("collMod", "inner", viewOn="staff", pipeline=[{"$unset": "pay"}])
+    after = db.command("insert", "spare", documents=[{}])["operationTime"]
+    own = holder(inner="find", names="find", spare="find")
+    for command in {"find": "inner"}, {"distinct": "names", "key": "pay"}, aggregate("spare", {"$unionWith": "names"}):
+        with fails(246):
+            own.command(command, readConcern={"level": "snapshot", "atClusterTime": before})
+        assert "'pay'" not in str(own.command(command, readConcern={"level": "snapshot", "atClusterTime": after}))
+
+
 def test_a_user_lists_only_what_they_have_a_right_on(db, holder):
     for name in ("shown", "hidden"):
         db.create_collection(name)

@@ -140,7 +140,9 @@ impl Operation {
         let met = met.as_deref().map(Route::entry);
         let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
         // No freshness probe goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
-        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None, met).await? != resolved {
+        // And a right to a view is to what it shows now, whatever time its reader names.
+        let must_be_current = self.must_cover_earlier_writes() || self.may_read.is_some() && self.snapshot().is_some();
+        if must_be_current && self.worker.resolve_view(namespace, None, met).await? != resolved {
             return Err(replaced(namespace));
         }
         Ok(resolved)
