@@ -211,7 +211,7 @@ def test_only_the_role_restore_can_leave_what_passes_for_an_unfinished_restore(d
 def test_roles_are_described_and_bad_ones_refused(db, holder):
     db.command("createRole", "base", privileges=[on(db, "a", "find"), on(db, "a", "compact")], roles=["enableSharding"])
     own = holder("base", a="insert")
-    inherited = [on(db, "", "enableSharding"), on(db, "a", "compact find insert")]
+    inherited = [on(db, "", "enableSharding refineCollectionShardKey"), on(db, "a", "compact find insert")]
     [role] = own.command("rolesInfo", "own", showPrivileges=True)["roles"]
     assert role["privileges"] == [on(db, "a", "insert")] and role["inheritedPrivileges"] == inherited
     assert [it["role"] for it in role["inheritedRoles"]] == ["base", "enableSharding"] and not role["isBuiltin"]
