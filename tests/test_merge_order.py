@@ -54,3 +54,16 @@ def test_ids_that_only_a_collation_makes_equal_meet_across_groups(db):
     shard(db.create_collection("ports", collation=CASELESS), {"_id": "hashed"})
     merge(db.ports, [{"_id": name} for name in ("oslo", "OSLO", "Oslo")], whenMatched="keepExisting")
     assert ids(db.ports.find()) == ["oslo"]
+
+
+@pytest.mark.waybill_only
+def test_an_idle_router_does_not_match_by_an_index_that_has_gone(cluster, db):
+    rates = shard(db.rates, {"lane": 1})
+    rates.create_index("code", unique=True, collation=CASELESS)
+    rates.insert_one({"lane": 1, "code": "AB"})
+    with cluster.router(0) as busy, cluster.router(1) as idle:
+        merge(idle[db.name].rates, [{"lane": 1, "code": "CD"}], on="code")
+        busy[db.name].rates.drop_index("code_1")
+        busy[db.name].rates.create_index("code", unique=True)
+        merge(idle[db.name].rates, [{"lane": 1, "code": "ab"}], on="code")
+    assert sorted(rates.distinct("code")) == ["AB", "CD", "ab"]

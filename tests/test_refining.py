@@ -145,6 +145,34 @@ def test_a_program_that_knows_only_the_old_key_goes_on_working(client, db, old, 
     assert Counter(it["hits"] for it in orders.find({"customer": "a"})) == {1: 1, 2: 99, 6: 1}
 
 
+@pytest.mark.parametrize("on", [{}, {"on": ["_id", "customer"]}], ids=["default", "old_key"])
+@pytest.mark.parametrize("matched, paid", [("merge", 1), ("replace", 1), ([{"$set": {"paid": "$$new.paid"}}], 1), ("keepExisting", 0), ("fail", 0)])
+def test_a_merge_that_knows_only_the_old_key_finds_its_documents(db, on, matched, paid):
+    orders = indexed(shard(db.orders, OLD))
+    give(orders, {"customer": MinKey()}, "g0")
+    orders.insert_one({"_id": 1, "customer": "a", "order": 9, "paid": 0})
+    refine(orders)
+    give(orders, {"customer": "a", "order": 5}, "g1")
+
+    def merge(number):
+        db.aggregate([{"$documents": [{"_id": number, "customer": "a", "paid": 1}]}, {"$merge": {"into": orders.name, "whenMatched": matched, **on}}])
+
+    with fails(11000) if matched == "fail" else contextlib.nullcontext():
+        merge(1)
+    merge(2)
+    assert sorted((it["_id"], it["paid"]) for it in orders.find()) == [(1, paid), (2, 1)]
+
+
+def test_a_merge_that_gives_the_new_key_tells_twins_apart(db):
+    orders = indexed(shard(db.orders, OLD))
+    give(orders, {"customer": MinKey()}, "g0")
+    refine(orders)
+    give(orders, {"customer": "a", "order": 5}, "g1")
+    orders.insert_many({"_id": 1, "customer": "a", "order": order, "paid": 0} for order in (1, 9))
+    db.aggregate([{"$documents": [{"_id": 1, "customer": "a", "order": 9, "paid": 1}]}, {"$merge": orders.name}])
+    assert {it["order"]: it["paid"] for it in orders.find()} == {1: 0, 9: 1}
+
+
 def test_an_update_from_before_finds_its_own_document_among_twins(db):
     orders = with_twins(db.orders)
     with orders.watch() as stream:

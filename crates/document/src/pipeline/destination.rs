@@ -69,7 +69,7 @@ impl Destination {
 
 impl Merge {
     /// Picks out the document that `result` is to be merged with.
-    pub fn filter(result: &RawDocument, on: &[String]) -> Result<RawDocumentBuf> {
+    pub fn filter<'a>(result: &RawDocument, on: impl IntoIterator<Item = &'a String>) -> Result<RawDocumentBuf> {
         let mut filter = Writer::new();
         for path in on {
             let (value, _) = path::descend(result.into(), path);
@@ -78,6 +78,15 @@ impl Merge {
             filter.field(path, ValueBuf::document([("$eq", value.or_null())]).view());
         }
         Ok(filter.finish())
+    }
+
+    pub fn lacks(result: &RawDocument, path: &str) -> bool {
+        path::descend(result.into(), path).0.is_missing()
+    }
+
+    /// Whether there must be no document that matches a result.
+    pub fn refuses_matches(&self) -> bool {
+        matches!(self.matched, Matched::Fail)
     }
 
     /// For fields that only a sparse index keeps unique, so that many documents could match a null.
@@ -99,14 +108,12 @@ impl Merge {
         })
     }
 
-    /// What to do to that document, as `Update::parse` takes it. Nothing if there must be no such document.
-    /// As an upsert, it inserts the result as it is.
-    pub fn update(&self, result: &RawDocument, is_upsert: bool) -> Result<Option<RawDocumentBuf>> {
+    /// What to do to that document, as `Update::parse` takes it. As an upsert, it inserts the result as it is.
+    pub fn update(&self, result: &RawDocument, is_upsert: bool) -> Result<RawDocumentBuf> {
         let (result, mut statement) = (Value::from(result), Writer::new());
         let update = match &self.matched {
-            Matched::Fail => return Ok(None),
             Matched::Replace => result.into(),
-            Matched::Keep => ValueBuf::document([("$set", Value::EMPTY_DOCUMENT)]),
+            Matched::Keep | Matched::Fail => ValueBuf::document([("$set", Value::EMPTY_DOCUMENT)]),
             Matched::Merge => ValueBuf::document([("$set", result)]),
             Matched::Pipeline(stages, definitions) => {
                 statement.field(Update::COLLATION, (&self.collation.attach(&RawDocumentBuf::new())).into());
@@ -118,7 +125,7 @@ impl Merge {
         if is_upsert {
             statement.field(Update::SUPPLIED, result);
         }
-        Ok(Some(statement.finish()))
+        Ok(statement.finish())
     }
 
     fn parse(namespace: String, operand: Value) -> Result<Self> {

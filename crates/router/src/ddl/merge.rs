@@ -6,7 +6,7 @@
 
 use bson::oid::ObjectId;
 use waybill_catalog::Route;
-use waybill_document::{Code, Collation, Merge, Unmatched, field, storable, trusted};
+use waybill_document::{Code, Collation, KeyPattern, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::DdlCommand;
@@ -46,8 +46,9 @@ impl DdlCommand<'_> {
     }
 
     async fn merge_batch(&mut self, merge: &Merge, on: &MergeKey, batch: &[Document]) -> Result<(), Cause> {
-        // Unless an index spans groups, any shard key is among the fields that are matched on.
-        let ordered = on.is_spanned || on.may_be_changed_by(merge);
+        // Results cannot tell their order if each is matched on the whole shard key, and no index spans groups.
+        let ordered =
+            on.is_spanned || on.may_be_changed_by(merge) || !batch.iter().all(|result| on.is_whole_in(result));
         let (mut writes, mut bytes, mut pacer) = (Vec::new(), 0, self.operation.worker.pacer());
         for (count, result) in (1..).zip(batch) {
             let write = on.write_for(merge, result)?;
@@ -56,30 +57,43 @@ impl DdlCommand<'_> {
             writes.push(write);
             if bytes >= 2 * BATCH_BYTES || count == batch.len() {
                 bytes = 0;
-                if !self.all_match(merge, std::mem::take(&mut writes), ordered).await?
-                    && merge.unmatched == Unmatched::Fail
-                {
-                    let message = "$merge could not find a matching document in the target collection";
-                    return Err(Cause::new(Code(13113), message));
-                }
+                self.write_results(merge, std::mem::take(&mut writes), ordered).await?;
             }
             pacer.pause_if_due().await;
         }
         Ok(())
     }
 
-    /// Runs the writes, and fails if any does. An insert counts as a match.
-    async fn all_match(&mut self, merge: &Merge, writes: Vec<WriteOp>, ordered: bool) -> Result<bool, Cause> {
+    /// Fails if any write does, or finds what it must not.
+    async fn write_results(&mut self, merge: &Merge, writes: Vec<WriteOp>, ordered: bool) -> Result<(), Cause> {
         // No reply lists the `_id`s that were upserted.
         self.operation.result_budget = ResultBudget::default();
-        let outcomes = self.operation.write(&merge.namespace, writes, ordered).await?;
-        outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome.result?.matched > 0 && all))
+        let inserts = writes.iter().filter(|write| matches!(write, WriteOp::Insert(_))).count();
+        let (count, mut matched, mut upserted) = (writes.len(), 0, 0);
+        for outcome in self.operation.write(&merge.namespace, writes, ordered).await? {
+            let applied = outcome.result?;
+            matched += usize::from(applied.matched > 0);
+            upserted += usize::from(applied.upserted_id.is_some());
+        }
+        if merge.unmatched == Unmatched::Fail && matched < count {
+            Err(Cause::new(Code(13113), "$merge could not find a matching document in the target collection"))
+        } else if merge.refuses_matches() && inserts + upserted < count {
+            Err(Cause::new(Code::DuplicateKey, "$merge with whenMatched: fail found an existing document"))
+        } else {
+            Ok(())
+        }
     }
 }
 
 /// The fields that `$merge` matches on, which something must keep unique.
+#[derive(Clone)]
 struct MergeKey {
     paths: Vec<String>,
+    /// Those that refinements have added to the shard key. A program from before knows nothing of them, so a result that
+    /// lacks one matches whatever a document has there.
+    added: Vec<String>,
+    /// They are `_id` and a key that has been refined since.
+    is_earlier_key: bool,
     /// Whether only a sparse index does.
     is_sparse: bool,
     /// That index's, unless it is the collection's default.
@@ -93,15 +107,25 @@ impl MergeKey {
         self.paths.iter().any(|path| path != "_id" && merge.may_change(path))
     }
 
+    fn paths_for(&self, result: &Document) -> impl Iterator<Item = &String> {
+        self.paths.iter().filter(move |path| !(self.added.contains(path) && Merge::lacks(trusted(result), path)))
+    }
+
+    /// Whether the result goes to the only group that could have its match.
+    fn is_whole_in(&self, result: &Document) -> bool {
+        !self.is_earlier_key && self.paths_for(result).count() == self.paths.len()
+    }
+
     fn write_for(&self, merge: &Merge, result: &Document) -> Result<WriteOp, Cause> {
         let upsert = merge.unmatched == Unmatched::Insert;
-        let filter = Merge::filter(trusted(result), &self.paths)?;
+        let filter = Merge::filter(trusted(result), self.paths_for(result))?;
         let filter = self.collation.map(|collation| collation.attach(&filter)).unwrap_or(filter);
         let query = Query { filter: shared(filter), sort: None, hint: None };
-        Ok(match merge.update(trusted(result), upsert)?.map(shared) {
-            Some(update) => WriteOp::Update { query, update, upsert, multi: false, image: None },
-            None => WriteOp::Insert(result.clone()),
-        })
+        if merge.refuses_matches() && self.is_whole_in(result) {
+            return Ok(WriteOp::Insert(result.clone()));
+        }
+        let update = shared(merge.update(trusted(result), upsert)?);
+        Ok(WriteOp::Update { query, update, upsert, multi: false, image: None })
     }
 }
 
@@ -112,12 +136,20 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
         paths.dedup();
         paths
     };
-    let shard_key = route.and_then(Route::shard_key).into_iter().flat_map(|key| key.paths());
-    let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
-    let is_spanned = route.is_some_and(|route| !route.spanning_indexes().is_empty());
-    let Some(asked) = asked.filter(|asked| **asked != default) else {
-        return Ok(MergeKey { paths: default, is_sparse: false, collation: None, is_spanned });
+    let with_id = |key: Option<&KeyPattern>| {
+        sorted(key.into_iter().flat_map(KeyPattern::paths).chain(["_id"]).map(str::to_owned).collect())
     };
+    let is_spanned = route.is_some_and(|route| !route.spanning_indexes().is_empty());
+    let (paths, added) = (with_id(route.and_then(Route::shard_key)), Vec::new());
+    let whole = MergeKey { paths, added, is_earlier_key: false, is_sparse: false, collation: None, is_spanned };
+    let Some(asked) = asked else {
+        let first = with_id(route.and_then(Route::first_key));
+        let added = whole.paths.iter().filter(|path| !first.contains(path)).cloned().collect();
+        return Ok(MergeKey { added, ..whole });
+    };
+    if asked == whole.paths {
+        return Ok(whole);
+    }
     let mut sparse = None;
     for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
         let spec = index.parsed()?;
@@ -125,12 +157,15 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
         if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
             let collation =
                 Some(spec.collation()).filter(|own| route.is_some_and(|it| it.binding().collation() != *own));
-            let key = MergeKey { paths, is_sparse: spec.is_sparse(), collation, is_spanned };
+            let key = MergeKey { paths, is_sparse: spec.is_sparse(), collation, ..whole.clone() };
             if !key.is_sparse {
                 return Ok(key);
             }
             sparse = Some(key);
         }
+    }
+    if route.into_iter().flat_map(Route::earlier_keys).any(|key| with_id(Some(key)) == asked) {
+        return Ok(MergeKey { paths: asked.to_vec(), is_earlier_key: true, ..whole });
     }
     sparse.ok_or_else(|| Cause::new(Code(51183), "Cannot find index to verify that join fields will be unique"))
 }

@@ -90,7 +90,11 @@ impl Operation {
         while let Some(route) = self.route(namespace, false).await? {
             let group = self.worker.any_that_answers(route.groups()).await;
             let probe = Probe { route, group, is_answered: false };
-            if Fault::unless_moved(self.ask_probe(self.worker.floor(), &probe).await)?.is_some() {
+            // An answer under any later route, even one that places documents alike, would say nothing for this one.
+            let needed = std::mem::replace(&mut self.needs_same_definition, true);
+            let answer = self.ask_probe(self.worker.floor(), &probe).await;
+            self.needs_same_definition = needed;
+            if Fault::unless_moved(answer)?.is_some() {
                 return Ok(Some(probe.route));
             }
         }
