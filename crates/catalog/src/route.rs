@@ -180,12 +180,23 @@ impl Route {
         placement(&self.entry) == placement(&other.entry) && self.groups == other.groups && self.is_keyed_like(other)
     }
 
+    /// For a new document, which must have a valid key.
     pub fn owner(&self, document: &RawDocument) -> Result<GroupId> {
         let place = match &self.shard_key {
             Some(key) => place_of(&self.starts, &key.shard_key(document)?),
             None => 0,
         };
         Ok(self.entry.layout.ranges[place].group)
+    }
+
+    /// As `Target::only` has it. Absent if the collection is not sharded.
+    pub fn key_of_stored(&self, document: &RawDocument) -> Option<Vec<u8>> {
+        self.shard_key.as_ref().map(|key| key.placing_key(document))
+    }
+
+    /// As its groups judge it. A stored version may be from before the key was refined, and have no valid one.
+    pub fn owner_of_stored(&self, document: &RawDocument) -> GroupId {
+        self.owner_of_key(&self.key_of_stored(document).unwrap_or_default())
     }
 
     /// For a key as `KeyPattern::shard_key` encodes it.

@@ -68,9 +68,8 @@ pub(super) struct PastRoute {
 }
 
 impl GroupPart {
-    /// A document with no valid key, which only an earlier release can have stored, counts as having the least.
     pub(super) fn owns(&self, document: &Document) -> bool {
-        self.route.owner(trusted(document)).unwrap_or(self.route.entry().layout.ranges[0].group) == self.group
+        self.route.owner_of_stored(trusted(document)) == self.group
     }
 }
 

@@ -10,7 +10,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, Pending};
-use crate::vouching::{forgetting, ids};
+use crate::vouching::{backed_up, forgetting, hold, ids};
 
 fn by_bin() -> RawDocumentBuf {
     rawdoc! { "site": 1, "bin": 1 }
@@ -314,6 +314,8 @@ fn no_range_leaves_a_vouched_group_while_it_has_an_array_in_the_refined_key() {
     assert_eq!(moved.unwrap_err().cause.code, Code::InvalidOptions);
     assert_eq!(ids(&mut cluster, 1, rawdoc! { "site": 1, "bin": 35 }), [35]);
     assert_eq!(errors(&mut cluster), ["documents with an array in their shard key: 1"]);
+    let time = hold(&mut cluster);
+    assert_eq!(backed_up(&mut cluster, time).unwrap(), 40, "a backup must be given it too");
 
     set_bin(&mut cluster, 35.into());
     cluster.pass(3000);

@@ -46,11 +46,11 @@ fn drop_stock(cluster: &mut Cluster) {
     cluster.run(0, async |it| it.begin().await?.ddl().drop_collection(STOCK).await).unwrap();
 }
 
-fn hold(cluster: &mut Cluster) -> Timestamp {
+pub(crate) fn hold(cluster: &mut Cluster) -> Timestamp {
     cluster.run(1, async |it| it.begin().await?.admin().hold_snapshot().await).unwrap()
 }
 
-fn backed_up(cluster: &mut Cluster, time: Timestamp) -> Result<usize> {
+pub(crate) fn backed_up(cluster: &mut Cluster, time: Timestamp) -> Result<usize> {
     cluster.run(1, async move |client| {
         let (mut operation, mut count) =
             (client.in_mode(id(9).session, Mode::Snapshot { at: Some(time) }).begin().await?, 0);
