@@ -47,6 +47,10 @@ def give(collection, start, group):
     collection.database.client.admin.command("moveRange", collection.full_name, min=start, toShard=group)
 
 
+def shardings(client):
+    return list(client.config.collections.find({}, {"key": 1, "earlierKeyLengths": 1}))
+
+
 def key_of(collection):
     return collection.database.client.config.collections.find_one({"_id": collection.full_name})["key"]
 
@@ -200,15 +204,20 @@ def test_an_archive_restores_a_time_on_either_side_and_a_backup_builds_on_one_fr
                 lambda: orders.update_many({"customer": "b"}, {"$inc": {"order": 1}}),
             ):
                 step()
-                states.append((now(client), everything(client)))
+                states.append((now(client), (everything(client), shardings(client))))
             archived(client, tmp_path / "archive")
         for moment, state in states:
             restore(target.uri, tmp_path / "archive", moment)
-            assert everything(restored) == state
+            assert (everything(restored), shardings(restored)) == state
             clear(restored)
         waybill("backup", "--uri", source.uri, "--out", tmp_path / "second", "--since", tmp_path / "first")
         waybill("restore", "--uri", target.uri, "--from", tmp_path / "second")
         assert everything(restored) == everything(client)
+        assert shardings(restored) == shardings(client) == [{"_id": "shop.orders", "key": NEW, "earlierKeyLengths": [1]}]
+        clear(restored)
+        waybill("export", "--uri", source.uri, "--db", "shop", "--out", tmp_path / "export")
+        waybill("import", "--uri", target.uri, "--from", tmp_path / "export")
+        assert shardings(restored) == shardings(client)
 
 
 def test_a_standby_follows_it_without_a_copy():

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
+use waybill_catalog::Sharding;
 use waybill_document::{IndexSpec, MetaField, field};
 use waybill_protocol::RESTORING_OPTION;
 
@@ -30,14 +31,14 @@ pub(crate) struct Definition {
     /// These stay as bytes, since a filter or a pipeline may repeat a field's name.
     pub(crate) options: RawDocumentBuf,
     pub(crate) indexes: Vec<RawDocumentBuf>,
-    pub(crate) shard_key: Option<Document>,
+    pub(crate) shard_key: Option<Sharding>,
     /// Whether a copy of one of Waybill's time series must keep its `metaField` as it is written, or must sort it.
     /// A backup's options say that themselves.
     pub(crate) keeps_meta_order: Option<bool>,
 }
 
 /// Those of a whole cluster, by namespace.
-pub(crate) struct ShardKeys(BTreeMap<String, Document>);
+pub(crate) struct ShardKeys(BTreeMap<String, Sharding>);
 
 impl ShardKeys {
     /// Absent if our roles do not allow it.
@@ -53,17 +54,17 @@ impl ShardKeys {
         };
         let mut keys = BTreeMap::new();
         for entry in entries {
-            if let (Ok(namespace), Ok(key)) = (entry.get_str("_id"), entry.get_document("key"))
- // MongoDB gives a key to an unsharded collection that has been moved.
- && !entry.get_bool("unsplittable").unwrap_or(false)
+            if let (Ok(namespace), Some(key)) = (entry.get_str("_id"), Sharding::read(&entry, "key")?)
+                // MongoDB gives a key to an unsharded collection that has been moved.
+                && !entry.get_bool("unsplittable").unwrap_or(false)
             {
-                keys.insert(namespace.to_owned(), key.try_into()?);
+                keys.insert(namespace.to_owned(), key);
             }
         }
         Ok(Some(Self(keys)))
     }
 
-    pub(crate) fn of(&self, collection: &Definition) -> Option<Document> {
+    pub(crate) fn of(&self, collection: &Definition) -> Option<Sharding> {
         self.0.get(&collection.namespace()).cloned()
     }
 }
@@ -244,12 +245,14 @@ impl Definition {
     /// A hashed key spreads an empty collection over all groups by itself.
     pub(crate) fn shard(&self, client: &mut Client) -> Result<()> {
         let Some(key) = self.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
-        let mut command = doc! {"shardCollection": self.namespace(), "key": key};
-        // MongoDB will not assume it.
+        let mut command = rawdoc! {"shardCollection": self.namespace()};
+        // MongoDB remembers no earlier keys.
+        if client.is_waybill()? { key.clone() } else { Sharding::by(key.key()) }.append_to(&mut command, cstr!("key"));
+        // It will not assume this.
         if field(&self.options, "collation").is_some() {
-            command.insert("collation", doc! {"locale": "simple"});
+            command.append(cstr!("collation"), rawdoc! {"locale": "simple"});
         }
-        change(client, ADMIN, command)
+        client.change(ADMIN, &command)
     }
 
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
@@ -272,8 +275,7 @@ impl Definition {
     /// Gives each group an equal run of these ranges. If that is refused, the balancer spreads them later.
     pub(crate) fn spread(&self, client: &mut Client, boundaries: &[RawDocumentBuf]) -> Result<()> {
         let boundaries = &boundaries.iter().map(Document::try_from).collect::<Result<Vec<_>, _>>()?;
-        let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
-        if boundaries.is_empty() || first_field.is_none_or(|kind| kind.as_str().is_some()) {
+        if boundaries.is_empty() || self.shard_key.as_ref().is_none_or(Sharding::begins_with_hash) {
             return Ok(());
         }
         let listing = client.run(ADMIN, &rawdoc! {"listShards": 1})?;

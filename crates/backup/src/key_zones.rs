@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::Sharding;
 use waybill_catalog::ZoneRange;
 use waybill_document::KeyPattern;
 
@@ -56,8 +57,8 @@ fn range_of(tag: &RawDocumentBuf) -> Result<RawDocumentBuf> {
     Ok(rawdoc! {"min": min, "max": max, "zone": tag.get_str("tag")?})
 }
 
-pub(crate) fn check_zones_fit(shard_key: &bson::Document, ranges: &[RawDocumentBuf]) -> Result<()> {
-    let key = KeyPattern::parse(&RawDocumentBuf::try_from(shard_key)?)?;
+pub(crate) fn check_zones_fit(shard_key: &Sharding, ranges: &[RawDocumentBuf]) -> Result<()> {
+    let key = KeyPattern::parse(shard_key.key())?;
     for range in ranges {
         let [min, max] = ["min", "max"].map(|name| range.get_document(name).map(|it| it.as_bytes().to_vec().into()));
         ZoneRange { min: min?, max: max?, zone: String::new() }.extended_to(&key)?;

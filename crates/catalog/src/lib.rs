@@ -32,6 +32,7 @@ mod refinement;
 mod rename;
 mod renewal;
 mod route;
+mod sharding;
 mod spanning;
 mod system;
 mod time_series;
@@ -62,6 +63,7 @@ pub use outline::{DefinitionChange, DefinitionKind, document_with_capacity, name
 pub use rename::{Arrival, Departure, Replaced};
 pub use renewal::Successor;
 pub use route::{Constraints, GlobalRoute, Groups, Route};
+pub use sharding::Sharding;
 pub use spanning::SpanningIndex;
 pub use system::SystemCollection;
 pub use time_series::TimeSeries;

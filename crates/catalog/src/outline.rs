@@ -8,7 +8,7 @@ use crate::fields::{list, number};
 use crate::indexes::{collated_id_index, secondary_among};
 use crate::options::overlaid;
 use crate::packing::unpacked;
-use crate::{Arrival, IndexEntry};
+use crate::{Arrival, IndexEntry, Sharding};
 
 #[derive(Debug)]
 pub struct DefinitionChange {
@@ -232,10 +232,15 @@ impl<'a> Outline<'a> {
         if alterations.is_empty() && before.is_some_and(was_modified) {
             alterations.push(Some((DefinitionKind::Modify { state: rawdoc! {} }, RawDocumentBuf::new())));
         }
-        match [before, Some(self)].map(|side| side?.document.get_document("shardKey").ok().map(ToOwned::to_owned)) {
-            [None, Some(key)] => alterations.push(Some((DefinitionKind::ShardCollection, rawdoc! { "shardKey": key }))),
-            [Some(old), Some(key)] if old != key => {
-                let description = rawdoc! { "shardKey": key, "oldShardKey": old };
+        let sharding = |side: Option<&Self>| side.map_or(Ok(None), |it| Sharding::read(it.document, "shardKey"));
+        match (sharding(before)?, sharding(Some(self))?) {
+            (None, Some(new)) => {
+                let mut description = RawDocumentBuf::new();
+                new.append_to(&mut description, cstr!("shardKey"));
+                alterations.push(Some((DefinitionKind::ShardCollection, description)));
+            }
+            (Some(old), Some(new)) if old.key != new.key => {
+                let description = rawdoc! { "shardKey": new.key().to_owned(), "oldShardKey": old.key().to_owned() };
                 alterations.push(Some((DefinitionKind::RefineShardKey, description)));
             }
             _ => {}

@@ -6,6 +6,8 @@ use std::io::{Read, Write};
 use anyhow::{Context, Result, ensure};
 use bson::{RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
+use waybill_catalog::Sharding;
+use waybill_document::trusted;
 
 use super::checksums::{Summed, Sums};
 use super::folder::Folder;
@@ -59,6 +61,8 @@ pub(super) struct Collection {
     options: Extended,
     indexes: Vec<Extended>,
     shard_key: Option<Extended>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_key_lengths: Vec<usize>,
     pub(super) boundaries: Vec<Extended>,
     /// An earlier release refuses a manifest that has these, and so cannot load their documents elsewhere.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -221,12 +225,15 @@ impl Manifest {
 
 impl Collection {
     pub(super) fn new(definition: Definition, boundaries: Vec<RawDocumentBuf>) -> Self {
-        let Definition { database, name, options, indexes, shard_key, .. } = definition;
-        let (options, indexes, shard_key) = (
-            Extended(options),
-            extend(indexes),
-            shard_key.map(|key| Extended((&key).try_into().expect("it came from BSON"))),
-        );
+        // The options say what kind it is, and whether it keeps its order. A restored collection has an id of its own.
+        let Definition { database, name, options, indexes, shard_key, kind: _, keeps_meta_order: _, uuid: _ } =
+            definition;
+        let (options, indexes) = (Extended(options), extend(indexes));
+        let (shard_key, earlier_key_lengths) = shard_key
+            .map(|Sharding { key, earlier_key_lengths }| {
+                (Some(Extended(trusted(&key).to_owned())), earlier_key_lengths)
+            })
+            .unwrap_or_default();
         Self {
             database,
             name,
@@ -234,6 +241,7 @@ impl Collection {
             options,
             indexes,
             shard_key,
+            earlier_key_lengths,
             boundaries: extend(boundaries),
             zone_ranges: Vec::new(),
             no_balance: false,
@@ -267,7 +275,10 @@ impl Collection {
             name: self.name.clone(),
             options: self.options.0.clone(),
             indexes: plain(&self.indexes),
-            shard_key: self.shard_key.as_ref().map(|key| (&key.0).try_into().expect("it has been validated")),
+            shard_key: self
+                .shard_key
+                .as_ref()
+                .map(|key| Sharding { earlier_key_lengths: self.earlier_key_lengths.clone(), ..Sharding::by(&key.0) }),
             ..Definition::default()
         }
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use bson::{RawDocument, RawDocumentBuf};
+use bson::RawDocument;
 use waybill_catalog::Layout;
 use waybill_document::{KeyPattern, encode_id, field};
 
@@ -70,7 +70,7 @@ impl Files<'_> {
     /// As few sets as will do, none of which has twins.
     fn to_set_aside(&self, collection: &Collection) -> Result<Vec<Places>> {
         let Some(key) = &collection.definition().shard_key else { return Ok(Vec::new()) };
-        let misfits = self.misfits(collection, &Layout::parse_shard_key(&RawDocumentBuf::try_from(key)?)?)?;
+        let misfits = self.misfits(collection, &Layout::parse_shard_key(key.key())?)?;
         if misfits.iter().all(BTreeMap::is_empty) || !self.has_twins(collection)? {
             return Ok(Vec::new());
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bson::{RawDocument, RawDocumentBuf};
+use bson::RawDocument;
 use parking_lot::Mutex;
 use waybill_catalog::{CustomRole, Layout, Role, SystemCollection, User, View, check_namespace};
 use waybill_document::{
@@ -142,9 +142,9 @@ impl Rules {
             );
         }
         let mut shard_key = None;
-        if let Some(key) = definition.shard_key.as_ref().map(RawDocumentBuf::try_from).transpose()? {
-            entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;
-            shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
+        if let Some(key) = definition.shard_key.as_ref().map(|it| it.key()) {
+            entry = entry.shard_in_place(key, &entry.layout.groups()).map_err(plainly)?;
+            shard_key = Some(Layout::parse_shard_key(key).map_err(plainly)?);
         }
         let mut indexes = Vec::<IndexSpec>::new();
         // One at a time, as a restore makes them: one command's indexes share a budget of work.

@@ -5,8 +5,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use parking_lot::Mutex;
+use waybill_catalog::Sharding;
 use waybill_client::Deployment;
 use waybill_document::Digest;
 use waybill_protocol::RESTORING_OPTION;
@@ -70,7 +71,7 @@ impl Listed {
             name: name.to_owned(),
             options: entry.get_document("options")?.to_owned(),
             indexes: documents("indexes"),
-            shard_key: entry.get_document("key").ok().map(Document::try_from).transpose()?,
+            shard_key: Sharding::read(entry, "key")?,
             ..Definition::default()
         };
         let groups = items("groups").filter_map(RawBsonRef::as_str).map(str::to_owned).collect();

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use bson::RawDocumentBuf;
 use waybill_catalog::{Layout, View, check_namespace};
 use waybill_document::{Collation, IndexSpec, Validator};
 
@@ -46,7 +45,7 @@ pub(super) fn read_all(
         }
     }
     for (Source { path, definition, .. }, count) in sources.iter().zip(counts) {
-        let key = definition.shard_key.as_ref().map(|key| format!(", sharded by {key}")).unwrap_or_default();
+        let key = definition.shard_key.as_ref().map(|key| format!(", sharded by {}", key.shown())).unwrap_or_default();
         println!("{} has {count} documents for {}{key}", path.display(), definition.namespace());
     }
     println!("Nothing was changed. Only a real import finds duplicate keys, and documents that a validator refuses.");
@@ -84,7 +83,7 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
     };
     report("the whole collection", check_options());
     if let Some(key) = &definition.shard_key {
-        report("the shard key", Layout::parse_shard_key(&RawDocumentBuf::try_from(key)?).map(drop));
+        report("the shard key", Layout::parse_shard_key(key.key()).map(drop));
     }
     for index in definition.secondary_indexes() {
         let what = format!("the index {}", index.get_str("name").unwrap_or_default());

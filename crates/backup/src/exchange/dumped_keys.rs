@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use bson::{Document, RawDocument};
+use bson::RawDocument;
+use waybill_catalog::Sharding;
 
 use super::archive::Archive;
 use super::input::Input;
@@ -13,7 +14,7 @@ use crate::records::Records;
 
 /// By namespace.
 #[derive(Default)]
-pub(super) struct DumpedKeys(BTreeMap<String, Document>);
+pub(super) struct DumpedKeys(BTreeMap<String, Sharding>);
 
 impl DumpedKeys {
     /// For one database's directory in a dump.
@@ -48,13 +49,13 @@ impl DumpedKeys {
     pub(super) fn note(&mut self, entry: &RawDocument) -> Result<()> {
         // MongoDB 8 also lists unsharded collections that have been moved.
         let is_sharded = !["dropped", "unsplittable"].iter().any(|flag| entry.get_bool(flag).unwrap_or(false));
-        if let (true, Ok(namespace), Ok(key)) = (is_sharded, entry.get_str("_id"), entry.get_document("key")) {
-            self.0.insert(namespace.to_owned(), key.try_into()?);
+        if let (true, Ok(namespace), Some(key)) = (is_sharded, entry.get_str("_id"), Sharding::read(entry, "key")?) {
+            self.0.insert(namespace.to_owned(), key);
         }
         Ok(())
     }
 
-    pub(super) fn of(&self, collection: &Definition) -> Option<Document> {
+    pub(super) fn of(&self, collection: &Definition) -> Option<Sharding> {
         self.0.get(&collection.namespace()).cloned()
     }
 }

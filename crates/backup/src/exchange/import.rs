@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use bson::Document;
 use parking_lot::Mutex;
+use waybill_catalog::Sharding;
 use waybill_client::{Deployment, UriDatabase};
 use waybill_document::IndexSpec;
 
@@ -142,8 +143,8 @@ impl ImportArgs {
         ensure!(!sources.is_empty(), "{} has nothing to import", path.display());
         for source in &mut sources {
             ensure!(source.definition.database != STAGING, "the database {STAGING} is only for restores");
-            if self.shard_key.is_some() && !source.definition.is_view() {
-                source.definition.shard_key.clone_from(&self.shard_key);
+            if let Some(key) = self.shard_key.as_ref().filter(|_| !source.definition.is_view()) {
+                source.definition.shard_key = Some(Sharding::by(&bson::RawDocumentBuf::try_from(key)?));
             }
         }
         Ok((sources, archive))

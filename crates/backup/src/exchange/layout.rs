@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use bson::{Bson, Document, RawDocumentBuf, cstr, doc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use waybill_catalog::Buckets;
+use waybill_catalog::Sharding;
 use waybill_document::{IndexSpec, MetaField};
 
 use super::input::{Format, Input};
@@ -149,7 +150,9 @@ pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> 
         "options": json::editable(&definition.options)?,
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
-    metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
+    let mut sharding = RawDocumentBuf::new();
+    definition.shard_key.iter().for_each(|key| key.append_to(&mut sharding, cstr!("shardKey")));
+    metadata.extend(bson::Document::try_from(&sharding)?);
     if !pins.is_empty() {
         let pins = pins.into_iter().map(|(name, pin)| doc! {"name": name, GLOBAL: pin});
         metadata.insert(PINS, Vec::from_iter(pins));
@@ -183,7 +186,8 @@ pub(super) fn apply_metadata(text: &str, gives_name: bool, definition: &mut Defi
         definition.options = metadata.get_document("options")?.try_into()?;
     }
     definition.note_meta_order(metadata.get_bool(MetaField::KEEP_ORDER.as_str()).ok());
-    definition.shard_key = has("shardKey").then(|| metadata.get_document("shardKey").cloned()).transpose()?;
+    anyhow::ensure!(!has("shardKey") || metadata.get_document("shardKey").is_ok(), "the shard key is not a document");
+    definition.shard_key = Sharding::read(&RawDocumentBuf::try_from(&metadata)?, "shardKey")?;
     if has("indexes") {
         let indexes = metadata.get_array("indexes")?.iter().map(|index| index.as_document()?.try_into().ok());
         definition.indexes = indexes.collect::<Option<_>>().context("an index is not a document")?;

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use waybill_catalog::Sharding;
 use waybill_document::{Cap, Collation, field};
 
 use super::twins::Twins;
@@ -171,7 +172,7 @@ impl Load<'_> {
     }
 
     /// `late_key` is a shard key that may not have been known at the start.
-    pub(super) fn finish(mut self, client: &mut Client, late_key: Option<Document>) -> Result<Loaded> {
+    pub(super) fn finish(mut self, client: &mut Client, late_key: Option<Sharding>) -> Result<Loaded> {
         client.join_changes(&self.definition.database)?;
         self.flush(client)?;
         let Self { loader, namespace, mut definition, target, is_new, loaded, mut is_whole, .. } = self;
@@ -249,7 +250,8 @@ pub(super) fn shard(client: &mut Client, definition: &Definition, is_dumped: boo
         definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
     }
     // A hashed key may have lost its index. Waybill does without one, and MongoDB cannot move ranges so.
-    let is_hashed = definition.shard_key.iter().flatten().any(|(_, kind)| kind.as_str().is_some());
+    let is_hashed =
+        definition.shard_key.iter().flat_map(|it| it.key()).flatten().any(|(_, kind)| kind.as_str().is_some());
     if !(is_dumped && is_hashed && !definition.indexes.is_empty() && client.is_waybill()?) {
         return definition.shard(client);
     }
@@ -265,7 +267,7 @@ fn shard_existing(client: &mut Client, definition: &Definition, is_dumped: bool)
     let Some(key) = definition.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
     let namespace = definition.namespace();
     let keys = ShardKeys::matching(client, rawdoc! {"_id": namespace.as_str()})?;
-    if keys.and_then(|keys| keys.of(definition)).as_ref() == Some(key) {
+    if keys.and_then(|keys| keys.of(definition)).is_some_and(|it| it.key == key.key) {
         return Ok(());
     }
     let is_sharded = definition
@@ -277,6 +279,7 @@ fn shard_existing(client: &mut Client, definition: &Definition, is_dumped: bool)
         Err(error) if code_of(&error).is_some() => error.to_string(),
         Err(error) => return Err(error),
     };
+    let key = key.shown();
     eprintln!("warning: {namespace} keeps its own shard key, if it has one, and is not given {key}: {reason}");
     Ok(())
 }
@@ -303,7 +306,7 @@ fn with_id(document: RawDocumentBuf) -> RawDocumentBuf {
 
 fn may_serve_shard_key(index: &RawDocument, definition: &Definition) -> Option<bool> {
     let mut paths = index.get_document("key").ok()?.iter().flatten().map(|(path, _)| path.as_str());
-    let begins_with_it = definition.shard_key.as_ref()?.keys().all(|path| paths.next() == Some(path));
+    let begins_with_it = definition.shard_key.as_ref()?.paths().all(|path| paths.next() == Some(path));
     let is_whole = !index.get_bool("sparse").unwrap_or(false) && field(index, "partialFilterExpression").is_none();
     Some(begins_with_it && is_whole && (paths.next().is_none() || !index.get_bool("hidden").unwrap_or(false)))
 }

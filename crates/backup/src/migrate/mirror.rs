@@ -258,7 +258,7 @@ fn id_of(document: &RawDocument) -> RawDocumentBuf {
 
 /// A filter that matches none of the document's twins.
 fn exactly(collection: &Definition, document: &RawDocument) -> Result<RawDocumentBuf> {
-    let key = collection.shard_key.iter().flat_map(|key| key.keys()).map(String::as_str);
+    let key = collection.shard_key.iter().flat_map(|key| key.paths());
     let mut filter = RawDocumentBuf::new();
     for path in key.filter(|path| *path != "_id").chain(["_id"]) {
         let value = path.split('.').try_fold(RawBsonRef::Document(document), |it, name| field(it.as_document()?, name));

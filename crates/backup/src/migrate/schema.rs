@@ -181,7 +181,7 @@ fn note_options(file: &mut StateFile, wanted: &Definition, target: &mut Client) 
 fn identity(definition: &Definition, zones: &ZoneRanges) -> Result<Exact> {
     Ok(Exact(rawdoc! {
         "uuid": crate::hex(definition.uuid.as_deref().unwrap_or_default()),
-        "key": RawDocumentBuf::try_from(&definition.shard_key.clone().unwrap_or_default())?,
+        "key": definition.shard_key.as_ref().map(|it| it.key().to_owned()).unwrap_or_default(),
         "view": if definition.is_view() { definition.options.clone() } else { rawdoc! {} },
         "zones": RawArrayBuf::from_iter(zones.get(&definition.namespace()).into_iter().flatten().cloned()),
     }))

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{Buckets, CollectionEntry, GroupEntry, Stage, SystemCollection, View, ZoneRange, database_of};
+use waybill_catalog::{
+    Buckets, CollectionEntry, GroupEntry, Sharding, Stage, SystemCollection, View, ZoneRange, database_of,
+};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
@@ -19,7 +21,7 @@ const CHANGES_AT_ONCE: usize = 32;
 pub struct CollectionInfo {
     pub namespace: String,
     pub id: CollectionId,
-    pub shard_key: Option<Document>,
+    pub shard_key: Option<Sharding>,
     /// As `listCollections` shows them.
     pub options: Document,
     /// As `listIndexes` shows them, `_id_` first.
@@ -88,7 +90,7 @@ impl CollectionInfo {
         Ok(Self {
             namespace: entry.namespace.clone(),
             id: entry.id,
-            shard_key: entry.layout.shard_key.clone(),
+            shard_key: Sharding::of(&entry.layout),
             options: entry.options.clone(),
             indexes: index_ids.iter().filter_map(|&id| entry.listed_spec_of(id)).collect(),
             global_states: index_ids.iter().map(|&id| entry.global_state(id)).collect(),

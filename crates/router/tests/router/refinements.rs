@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::{RawBson, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, trusted};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Request, SessionId, TransactionId, Transfer};
 use waybill_router::*;
 
@@ -53,7 +53,7 @@ fn give(cluster: &mut Cluster, min: RawDocumentBuf, to: &'static str) {
 
 fn key_of(cluster: &mut Cluster) -> RawDocumentBuf {
     let info = cluster.run(2, async |client| client.begin().await?.ddl().describe_collection(STOCK).await);
-    trusted(&info.unwrap().unwrap().shard_key.unwrap()).to_owned()
+    info.unwrap().unwrap().shard_key.unwrap().key().to_owned()
 }
 
 fn add_one(filter: RawDocumentBuf, multi: bool) -> WriteOp {

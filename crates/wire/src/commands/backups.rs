@@ -105,7 +105,7 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
     if collection.is_balancing_off {
         entry.append(cstr!("noBalance"), true);
     }
-    collection.shard_key.iter().for_each(|key| entry.append(cstr!("key"), trusted(key)));
+    collection.shard_key.iter().for_each(|sharding| sharding.append_to(&mut entry, cstr!("key")));
     entry
 }
 

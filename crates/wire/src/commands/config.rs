@@ -104,16 +104,18 @@ fn databases(mut collections: Vec<CollectionInfo>) -> Vec<RawDocumentBuf> {
 }
 
 fn collection(collection: &CollectionInfo) -> Option<RawDocumentBuf> {
-    let key = trusted(collection.shard_key.as_ref()?).to_owned();
-    let is_the_key = |index: &RawDocument| index.get_document("key").is_ok_and(|own| own == key.as_ref());
+    let sharding = collection.shard_key.as_ref()?;
+    let is_the_key = |index: &RawDocument| index.get_document("key").is_ok_and(|own| own == sharding.key());
     let unique = collection
         .indexes
         .iter()
         .map(|index| trusted(index))
         .any(|index| is_the_key(index) && index.get_bool("unique").unwrap_or(false));
-    Some(
-        rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key, "unique": unique, "noBalance": collection.is_balancing_off },
-    )
+    let mut entry = rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection) };
+    sharding.append_to(&mut entry, bson::cstr!("key"));
+    entry.append(bson::cstr!("unique"), unique);
+    entry.append(bson::cstr!("noBalance"), collection.is_balancing_off);
+    Some(entry)
 }
 
 /// Only the moves that finished.

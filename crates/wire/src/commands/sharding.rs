@@ -4,7 +4,7 @@ use bson::{RawBsonRef, RawDocumentBuf};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error};
 use waybill_protocol::Document;
-use waybill_router::{Operation, RangeChoice, Result};
+use waybill_router::{Operation, RangeChoice, Result, Sharding};
 
 use super::config;
 use crate::call::{Call, check_database, writable};
@@ -82,8 +82,10 @@ pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operat
     }
     // A hashed key is spread over every group at once.
     call.arguments.ignore::<u64>(&["numInitialChunks"])?;
+    let earlier = call.arguments.optional::<Vec<u64>>(Sharding::EARLIER_KEYS.as_str())?.unwrap_or_default();
+    let sharding = Sharding::new(key, earlier.into_iter().map(|length| length as usize).collect())?;
     call.finish_arguments()?;
-    operation.ddl().shard_collection(namespace, key, unique).await?;
+    operation.ddl().shard_as(namespace, sharding, unique).await?;
     call.reply.string("collectionsharded", namespace);
     Ok(())
 }

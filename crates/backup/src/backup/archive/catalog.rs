@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use bson::{RawDocument, RawDocumentBuf, Timestamp};
+use waybill_catalog::Sharding;
 use waybill_document::{Cap, IndexSpec, field};
 
 use super::chunks::each_in;
@@ -155,8 +156,12 @@ impl Catalog<'_> {
                     same.for_each(|index| *index = IndexSpec::listed(changed));
                 }
             }
-            "shardCollection" | "refineCollectionShardKey" => {
-                definition.shard_key = Some(description?.get_document("shardKey")?.try_into()?)
+            "shardCollection" => definition.shard_key = Sharding::read(description?, "shardKey")?,
+            "refineCollectionShardKey" => {
+                let description = description?;
+                let before = definition.shard_key.take().or(Sharding::read(description, "oldShardKey")?);
+                let key = description.get_document("shardKey")?;
+                definition.shard_key = before.map(|it| it.refined_to(key));
             }
             kind => bail!("it has an event of the kind {kind}, which this version of Waybill does not know"),
         }

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
 use bson::spec::BinarySubtype;
-use bson::{Document, RawBinaryRef, RawDocument, Timestamp, cstr};
+use bson::{RawBinaryRef, RawDocument, Timestamp, cstr};
+use waybill_catalog::Sharding;
 use waybill_document::{Version, field, show};
 
 use super::buckets::{hash_of_id, hashes_in};
@@ -239,11 +240,13 @@ impl Twins {
         self.0.push(Version::of(document));
     }
 
-    fn apply(&mut self, event: &RawDocument, key: &RawDocument, shard_key: Option<&Document>) -> Result<()> {
+    fn apply(&mut self, event: &RawDocument, key: &RawDocument, shard_key: Option<&Sharding>) -> Result<()> {
         // A change from before the collection was sharded lacks the shard key, but there were no twins then.
         let is_meant = |it: &Version| {
             self.0.len() == 1
                 || shard_key
+                    .map(Sharding::shown)
+                    .as_ref()
                     .is_some_and(|paths| begins(&key_of_event(key, paths), &key_of_document(&it.document, paths)))
         };
         match (event.get_str("operationType")?, self.0.iter().position(is_meant)) {

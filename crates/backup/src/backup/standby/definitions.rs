@@ -120,7 +120,8 @@ fn change(client: &mut Client, known: &Followed, kind: &str, event: &RawDocument
             documents(description?, "indexes")?.into_iter().try_for_each(|it| held.drop_index(client, it))?
         }
         "shardCollection" => {
-            Definition { shard_key: Some(description?.get_document("shardKey")?.try_into()?), ..held }.shard(client)?
+            Definition { shard_key: waybill_catalog::Sharding::read(description?, "shardKey")?, ..held }
+                .shard(client)?
         }
         "refineCollectionShardKey" => {
             let key = description?.get_document("shardKey")?.to_owned();

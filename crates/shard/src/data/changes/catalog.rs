@@ -59,8 +59,9 @@ fn outline(collection: CollectionId, document: &[u8]) -> Option<RawDocumentBuf> 
     };
     let fields = trusted(document).iter().flatten();
     let mut outline: RawDocumentBuf = fields.filter(|(name, _)| names.contains(&name.as_str())).collect();
-    if let Some(key) = field(trusted(document), "layout").and_then(|layout| field(layout.as_document()?, "key")) {
-        outline.append(cstr!("shardKey"), key);
+    for (name, shown_as) in [("key", cstr!("shardKey")), ("earlierKeyLengths", cstr!("earlierKeyLengths"))] {
+        let value = field(trusted(document), "layout").and_then(|layout| field(layout.as_document()?, name));
+        value.into_iter().for_each(|value| outline.append(shown_as, value));
     }
     Some(outline)
 }
