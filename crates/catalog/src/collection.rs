@@ -54,8 +54,12 @@ pub struct CollectionEntry {
     /// Of its global indexes.
     pub generations: Vec<Generation>,
     pub last_index: IndexId,
+    /// The last build that met a duplicate, for the commands that were waiting for it in other routers.
+    pub refused_build: Option<(IndexId, Error)>,
     /// As `listCollections` shows them.
     pub options: Document,
+    /// Its groups refuse every write; see `read_only`.
+    pub is_read_only: bool,
     /// Of its view.
     pub view_holders: Option<ViewHolders>,
     pub stage: Stage,
@@ -133,7 +137,9 @@ impl CollectionEntry {
             indexes: Vec::new(),
             generations: Vec::new(),
             last_index: IndexId::PRIMARY,
+            refused_build: None,
             options: shared(&RawDocumentBuf::new()),
+            is_read_only: false,
             view_holders: None,
             stage: Stage::Ready,
             is_untold: false,
@@ -301,6 +307,8 @@ impl CollectionEntry {
             coming_shard_key: None,
             zone_ranges: Vec::new(),
             is_balancing_off: false,
+            is_read_only: false,
+            refused_build: None,
             generations: Vec::new(),
             is_temporary: false,
             is_unused: false,
@@ -445,6 +453,13 @@ impl CollectionEntry {
         if self.is_balancing_off {
             document.append(cstr!("noBalance"), true);
         }
+        if self.is_read_only {
+            document.append(cstr!("readOnly"), true);
+        }
+        if let Some(refused) = &self.refused_build {
+            let (subtype, bytes) = (bson::spec::BinarySubtype::Generic, &encode(refused));
+            document.append(cstr!("refusedBuild"), bson::RawBinaryRef { subtype, bytes });
+        }
         if let Some(creator) = &self.creator {
             document.append(
                 cstr!("creator"),
@@ -532,8 +547,10 @@ impl CollectionEntry {
             indexes: fold_trials(list(document, "indexes", IndexEntry::from_value)?)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
+            refused_build: document.get_binary("refusedBuild").ok().and_then(|it| decode(it.bytes).ok()),
             view_holders: document.get_document("sponsors").ok().map(view_holders).transpose()?,
             options: shared(&unpacked(document.get_document("options")?)),
+            is_read_only: field(document, "readOnly").is_some(),
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,

@@ -3,10 +3,12 @@
 //! Invariant: an index spans groups for its whole life in a sharded collection, or never. So a generation holds one kind of entry.
 
 use bson::RawDocument;
-use waybill_document::{FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, field, trusted};
-use waybill_protocol::{Document, Gain, GlobalIndex, GroupId, IndexId};
+use waybill_document::{Error, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, field, trusted};
+use waybill_protocol::{Document, Gain, GlobalIndex, GroupId, IndexId, encode};
 
 use crate::{CollectionEntry, IndexEntry, Route};
+
+const REFUSAL_BYTES_MAX: usize = 2 << 10;
 
 #[derive(Debug)]
 pub struct SpanningIndex {
@@ -32,6 +34,13 @@ impl CollectionEntry {
             it.index_shards.contains(&group) || self.is_spanning(it.index) && self.layout.groups().contains(&group)
         };
         self.generations.iter().map(|it| &it.definition).filter(rests).map(|it| it.generation).collect()
+    }
+
+    /// The value is left out if it is large, or may have to stay in a key zone.
+    pub fn note_refused_build(&mut self, build: IndexId, duplicate: &Error) {
+        let may_name_value = !self.is_zoned() && encode(duplicate).len() <= REFUSAL_BYTES_MAX;
+        let unnamed = || Error::new(duplicate.code, "E11000 duplicate key error: the index's build met a duplicate");
+        self.refused_build = Some((build, if may_name_value { duplicate.clone() } else { unnamed() }));
     }
 
     pub fn is_spanning(&self, index: IndexId) -> bool {

@@ -69,6 +69,10 @@ impl VersionGate {
     pub const NEW_NAMES: Self = Self(32);
     /// A lost document may be put back only if its `_id` has not been deleted since a time.
     pub const GUARDED_RESTORES: Self = Self(33);
+    /// A collection's entry has the duplicate that its last refused build met.
+    pub const REFUSED_BUILDS: Self = Self(33);
+    /// A collection may be read-only, as its entry and its definition's options say.
+    pub const READ_ONLY_COLLECTIONS: Self = Self(33);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -245,7 +245,7 @@ impl Ddl {
         let groups = entry.layout.groups();
         let built =
             |&index| self.call_each(&groups, move |_| request::AwaitIndex { collection: entry.id, index }).all();
-        let failure = match try_join_all(build.iter().map(built)).await {
+        let mut failure = match try_join_all(build.iter().map(built)).await {
             Err(cause) if is_outage(cause.code) => return Err(cause),
             Err(cause) => Some(cause),
             Ok(_) => Box::pin(self.find_duplicate_across_groups(entry, build)).await?,
@@ -254,6 +254,11 @@ impl Ddl {
             let mut now = route.entry().clone();
             if now.builds().iter().any(|unfinished| unfinished == build) {
                 now = if failure.is_none() { now.finish_indexes(build) } else { now.without_indexes(build) };
+                if let Some(duplicate) = failure.as_ref().filter(|cause| cause.code == Code::DuplicateKey)
+                    && self.is_open(VersionGate::REFUSED_BUILDS).await?
+                {
+                    now.note_refused_build(build[0], duplicate);
+                }
                 if !self.store_entry(&now).await? {
                     continue;
                 } else if failure.is_none() {
@@ -270,6 +275,8 @@ impl Ddl {
             {
                 return Ok(Ok(()));
             }
+            let refused = now.refused_build.filter(|(index, _)| *index == build[0]).map(|(_, duplicate)| duplicate);
+            failure = failure.filter(|cause| cause.code != Code::IndexNotFound).or(refused);
             break;
         }
         let message = "the index build was aborted: it failed, or the index or its collection was dropped";

@@ -117,8 +117,8 @@ impl DdlCommand<'_> {
         let unread = |&group| Listing { group, keys: VecDeque::new(), resume: Some(Bytes::new()) };
         let mut listings: Vec<_> = route.groups().iter().map(unread).collect();
         while listings.len() > 1 {
-            let latest =
-                self.operation.worker.routes().get(&route.entry().namespace).filter(|it| it.places_like(route));
+            let latest = self.operation.worker.routes().get(&route.entry().namespace);
+            let latest = latest.filter(|it| it.places_like(route) && it.spanning_index(index).is_some());
             let route = latest.as_ref().unwrap_or(route);
             let empty = listings.iter_mut().filter(|listing| listing.keys.is_empty());
             try_join_all(empty.map(|listing| self.fetch_keys(route, index, since, listing))).await?;

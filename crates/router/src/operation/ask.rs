@@ -286,6 +286,10 @@ impl Operation {
             Request::Global(GlobalRequest::Lookup(_)) => false,
             // A clearing goes by one route.
             Request::Global(GlobalRequest::PostGains(_) | GlobalRequest::CheckKeys(_)) => false,
+            // The index may have been dropped, or another router may have ended its build.
+            Request::Global(GlobalRequest::ListKeys(ListKeys { index, .. })) => {
+                later.places_like(route) && later.spanning_index(*index).is_some()
+            }
             // The other groups' tallies are by the first route.
             Request::Definition(DefinitionRequest::TallyNow(_)) => false,
             _ if self.needs_same_definition => false,

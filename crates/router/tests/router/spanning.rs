@@ -156,6 +156,27 @@ fn a_write_that_was_cleared_by_half_an_index_does_not_follow_its_build() {
 }
 
 #[test]
+fn every_command_that_waits_for_a_build_is_told_of_its_duplicate() {
+    for slow in [GroupId(0), GroupId(2)] {
+        let mut cluster = Cluster::with_sites();
+        [sealed(0, 7), sealed(2, 7)].into_iter().for_each(|it| put(&mut cluster, 2, STOCK, it).unwrap());
+        cluster.lose(move |group, request| match request {
+            Request::Global(GlobalRequest::ListKeys(_)) if group == slow => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let start = |cluster: &mut Cluster, router| {
+            cluster.start(router, async |client| create_index(&mut client.begin().await?).await)
+        };
+        let first = start(&mut cluster, 0);
+        cluster.pass(100);
+        cluster.heal();
+        let second = start(&mut cluster, 1);
+        let [second, first] = [second, first].map(|build| cluster.finish(build).err().unwrap().cause);
+        assert_eq!((second.code, &first), (Code::DuplicateKey, &second));
+    }
+}
+
+#[test]
 fn a_build_ends_as_its_documents_say_wherever_its_router_dies() {
     for second_seal in [7, 8] {
         let set_up = || {
