@@ -77,6 +77,64 @@ def assert_all_held(parcels: Collection, values: range) -> None:
     assert [it["code"] for it in caught.value.details["writeErrors"]] == [DUPLICATE] * len(values)
 
 
+def first_duplicate(parcels: Collection, earlier: list[Any], rows: list[dict[str, Any]]) -> Any:
+    def write(session: ClientSession) -> None:
+        parcels.bulk_write(earlier, session=session)
+        parcels.insert_many([dict(row) for row in rows], session=session)
+
+    with parcels.database.client.start_session() as session, pytest.raises(BulkWriteError) as caught:
+        session.with_transaction(write)
+    [failure] = caught.value.details["writeErrors"]
+    return failure["index"], failure["keyValue"]["tracking"], caught.value.details["nInserted"]
+
+
+def test_a_transactions_batch_blames_its_first_duplicate_whatever_it_wrote_in_the_group_of_a_later_one(parcels: Collection) -> None:
+    here, there, *_ = one_customer_per_group(parcels)
+    parcels.insert_many({"customer": here, "tracking": tracking} for tracking in ("stored", "freed"))
+    earlier = [InsertOne({"customer": here, "tracking": "taken"}), DeleteOne({"customer": here, "tracking": "freed"})]
+    last = {"customer": here, "tracking": "stored"}
+    assert first_duplicate(parcels, earlier, [{"customer": there, "tracking": "taken"}, last]) == (0, "taken", 0)
+    assert first_duplicate(parcels, earlier, [{"customer": there, "tracking": "freed"}, last]) == (1, "stored", 1)
+    assert sorted(parcels.distinct("tracking")) == ["freed", "stored"]
+    assert parcels.delete_many({}).deleted_count == 2
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+@pytest.mark.parametrize(
+    "query, step, hint",
+    [({"tracking": {"$gt": 3}}, -1, "tracking_1"), ({"tracking": {"$gt": 3}}, -1, None), ({}, -1, None), ({}, 1, "late_-1"), ({}, 1, None)],
+)
+def test_an_update_many_passes_keys_on_as_one_group_would(parcels: Collection, query: Any, step: int, hint: Any, in_transaction: bool) -> None:
+    def outcome(collection: Collection) -> Any:
+        collection.create_index([("late", -1)])
+        collection.insert_many({"_id": it, "customer": it, "tracking": it, "late": it} for it in range(12) if it != 3)
+
+        def shift(session: ClientSession) -> None:
+            collection.update_many(query, {"$inc": {"tracking": step}}, hint=hint, session=session)
+
+        with collection.database.client.start_session() as session:
+            refused = is_refused(lambda: session.with_transaction(shift) if in_transaction else shift(session))
+        return refused, list(collection.find(sort=[("_id", 1)]))
+
+    whole = parcels.database.whole
+    whole.create_index("tracking", unique=True)
+    assert outcome(parcels) == outcome(whole)
+
+
+def test_an_idle_router_orders_its_writes_by_an_index_that_it_has_not_heard_of(cluster: Cluster, db: Database) -> None:
+    with cluster.router(0) as busy, cluster.router(1) as idle:
+        shifted, batched = (shard(idle[db.name][name], BY_CUSTOMER) for name in ("shifted", "batched"))
+        here, there, *_ = one_customer_per_group(batched)
+        for parcels in (shifted, batched):
+            parcels.insert_many({"_id": it, "customer": it, "tracking": it} for it in range(12))
+            busy[db.name][parcels.name].create_index("tracking", unique=True)
+        assert shifted.update_many({}, {"$inc": {"tracking": -1}}).modified_count == 12
+        rows = [{"customer": customer, "tracking": "twice"} for customer in (here, there)]
+        with idle.start_session() as session, pytest.raises(BulkWriteError) as caught:
+            session.with_transaction(lambda it: batched.insert_many(rows, session=it))
+        assert caught.value.details["writeErrors"][0]["index"] == 1
+
+
 def draw_fields(dice: random.Random) -> dict[str, Any]:
     fields = {"a": dice.choice(VALUES), "b": {"c": dice.randrange(2)}, "live": dice.random() < 0.7}
     return {name: value for name, value in fields.items() if dice.random() < 0.85}

@@ -297,8 +297,11 @@ impl Operation {
             Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {
                 later.places_like(route) || is_same_collection && later.entry().placed_at <= *time
             }
-            // A transaction judges by the first route whether a lock can stand for the reply.
-            _ => later.places_like(route) && (self.transaction().is_none() || route.names_like(later)),
+            // A transaction judges by the first route whether a lock can stand for the reply, and which writes may share a round.
+            _ => {
+                let spans_alike = || later.spanning_indexes().iter().all(|it| route.spanning_index(it.id).is_some());
+                later.places_like(route) && (self.transaction().is_none() || route.names_like(later) && spans_alike())
+            }
         }
     }
 

@@ -29,13 +29,7 @@ struct Ticket {
 }
 
 impl Operation {
-    /// `has_writes` says whether a group still holds the writes that the transaction has made there.
-    pub(super) async fn clear(
-        &self,
-        route: &Arc<Route>,
-        gains: &[Gain],
-        has_writes: impl Fn(GroupId) -> bool,
-    ) -> Result<Vec<Finding>, Fault> {
+    pub(super) async fn clear(&self, route: &Arc<Route>, gains: &[Gain]) -> Result<Vec<Finding>, Fault> {
         let tickets = self.take_tickets(route, gains).await?;
         let mut asked = BTreeMap::<GroupId, Vec<usize>>::new();
         for (place, (gain, ticket)) in gains.iter().zip(&tickets).enumerate() {
@@ -61,7 +55,7 @@ impl Operation {
                 ticket: tickets[place].time,
             };
             let transaction = self.transaction().map(|it| CheckingTransaction {
-                participation: it.writes_at(group).filter(|_| has_writes(group)),
+                participation: it.writes_at(group),
                 snapshot: it.snapshot,
                 age: it.age,
             });

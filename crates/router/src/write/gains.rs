@@ -57,11 +57,7 @@ impl RoundKeys {
                 repeats == 0 && !(in_transaction && (self.has_gaining_update || self.has_release))
             }
             WriteOp::Update { update, upsert, .. } => {
-                let may_change = |SpanningIndex { spec, .. }: &SpanningIndex| {
-                    let mut roots = spec.pattern().paths().filter_map(|path| path.split('.').next());
-                    spec.partial_filter().is_some() || roots.any(|root| may_write(update, root))
-                };
-                let may_gain = *upsert || route.spanning_indexes().iter().any(may_change);
+                let may_gain = *upsert || may_change_keys(route, update);
                 self.has_gaining_update |= may_gain;
                 !(in_transaction && may_gain)
             }
@@ -86,7 +82,7 @@ impl Operation {
             }
         }
         // One that is taken may be given up by a write that comes before it.
-        let findings = self.clear(route, &gains, |_| false).await?;
+        let findings = self.clear(route, &gains).await?;
         let name = |gain: &Gain| gain.digest(route.reference(route.owner_of_key(&gain.shard_key)));
         *self.tickets.0.borrow_mut() =
             gains.iter().zip(findings).filter_map(|(it, found)| Some((name(it), found.ok()?))).collect();
@@ -134,7 +130,7 @@ impl Operation {
             clearances.extend(ticket.map(|ticket| (digest, Clearance::Free(ticket))));
             ticket.is_none()
         });
-        for (gain, finding) in gains.iter().zip(self.clear(route, &gains, |_| false).await?) {
+        for (gain, finding) in gains.iter().zip(self.clear(route, &gains).await?) {
             clearances.push((gain.digest(write.collection), finding.map_or(Clearance::Taken, Clearance::Free)));
         }
         let id = match &mut write.scope {
@@ -154,28 +150,26 @@ impl Operation {
 
     /// For a transaction's round that has run. Each statement that has taken another group's key is given its error.
     pub(super) async fn clear_round(&mut self, route: &Arc<Route>, mut runs: Vec<Ran<'_>>) -> Result<(), Cause> {
-        let failure = |run: &Ran| {
-            Some((run.statements.get(run.written.results.iter().position(|it| it.is_error())?)?.number, run.group))
-        };
-        let failures: Vec<_> = runs.iter().filter_map(failure).collect();
-        let first_failure = failures.iter().map(|(number, _)| *number).min().unwrap_or(u32::MAX);
+        let failure =
+            |run: &Ran| Some(run.statements.get(run.written.results.iter().position(|it| it.is_error())?)?.number);
+        let first_failure = runs.iter().filter_map(failure).min();
         let (mut places, mut gains) = (Vec::new(), Vec::new());
         for (which, run) in runs.iter_mut().enumerate() {
             for (place, gain) in std::mem::take(&mut run.gains) {
-                if run.statements.get(place).ok_or_else(unexpected_reply)?.number < first_failure {
+                if run.statements.get(place).ok_or_else(unexpected_reply)?.number < first_failure.unwrap_or(u32::MAX) {
                     places.push((which, place));
                     gains.push(gain);
                 }
             }
         }
-        let (mut route, has_writes) = (route.clone(), |group| failures.iter().all(|(_, failed)| *failed != group));
+        let mut route = route.clone();
         let findings = loop {
             // A request may have followed the route to a later one, with other indexes or generations.
             if runs.iter().all(|run| route.reference(run.group).version >= run.collection.version) {
-                match self.clear(&route, &gains, has_writes).await {
+                match self.clear(&route, &gains).await {
                     Ok(findings) => break findings,
                     // The round has an error already, and all that could be found is an earlier one.
-                    Err(_) if !failures.is_empty() => return Ok(()),
+                    Err(_) if first_failure.is_some() => return Ok(()),
                     Err(Fault::Failed(cause)) => return Err(cause),
                     Err(Fault::Moved) => {}
                 }
@@ -199,6 +193,14 @@ impl Operation {
         self.transaction_mut().ok_or_else(unexpected_reply)?.posted_at = floor;
         Ok(())
     }
+}
+
+/// Whether a document could have other keys in a spanning index after this update. It errs towards yes.
+pub(super) fn may_change_keys(route: &Route, update: &Document) -> bool {
+    route.spanning_indexes().iter().any(|SpanningIndex { spec, .. }| {
+        let mut roots = spec.pattern().paths().filter_map(|path| path.split('.').next());
+        spec.partial_filter().is_some() || roots.any(|root| may_write(update, root))
+    })
 }
 
 pub(super) fn inserted_by(change: &Change) -> Option<&Document> {

@@ -31,6 +31,7 @@ use waybill_protocol::{
 
 use super::batch::is_unsettled;
 use super::families::{Families, Name, name_of};
+use super::key_order::KeyOrder;
 use super::op::{Applied, WriteOp};
 use super::send::Round;
 use super::starvation::{Seniority, Starvation};
@@ -53,6 +54,8 @@ struct ManyWrite<'a> {
     write: &'a WriteOp,
     route: Arc<Route>,
     scan: Scan,
+    /// With one, the scan gives whole documents.
+    order: Option<Box<KeyOrder>>,
     scanned_at: Timestamp,
     /// How often the shard key had been refined when the scan began.
     refinements: usize,
@@ -80,13 +83,29 @@ impl Operation {
     ) -> Result<Option<Applied>, Fault> {
         self.worker.paced(|| write.check()).await?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
-        let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
+        let (order, plan) = match Box::pin(self.key_order(route, write, &query)).await? {
+            Some((order, plan)) => (Some(Box::new(order)), plan),
+            None => (None, ScanPlan::whole(query, Yield::Ids)),
+        };
+        let scan = Scan::open(self, route.clone(), plan).await?;
+        self.check_order_is_current(route, write)?;
         self.read_only = false;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
         let refinements = route.earlier_keys().len();
-        ManyWrite { operation: self, write, route, scan, scanned_at, refinements, found, seniority: None, total }
-            .run()
-            .await?;
+        ManyWrite {
+            operation: self,
+            write,
+            route,
+            scan,
+            order,
+            scanned_at,
+            refinements,
+            found,
+            seniority: None,
+            total,
+        }
+        .run()
+        .await?;
         Ok((total.matched > 0 || !write.is_upsert()).then(|| std::mem::take(total)))
     }
 }
@@ -95,7 +114,7 @@ impl ManyWrite<'_> {
     async fn run(mut self) -> Result<(), Cause> {
         let in_transaction = self.operation.transaction().is_some();
         // A transaction sees its own writes, so a scan that was still going could meet a document again.
-        while in_transaction && let Some((_, id)) = self.scan.next(self.operation).await? {
+        while in_transaction && let Some(id) = self.next_name().await? {
             self.found.push_back(id);
             if self.found.len() > TRANSACTION_DOCUMENTS_MAX {
                 let message = format!("a write in a transaction may match {TRANSACTION_DOCUMENTS_MAX} documents");
@@ -218,14 +237,27 @@ impl ManyWrite<'_> {
                 found => found,
             };
             let Some(id) = next else { break };
+            if self.order.as_mut().is_some_and(|order| order.must_begin_round(&id)) && !ids.is_empty() {
+                self.found.push_front(id);
+                break;
+            }
             bytes += id.len();
             ids.push(id);
         }
         Ok(ids)
     }
 
+    async fn next_name(&mut self) -> Result<Option<Document>, Cause> {
+        match (self.scan.next(self.operation).await?, &mut self.order) {
+            (Some((_, document)), Some(order)) => {
+                self.operation.worker.paced(|| order.admit(&document)).await.map(Some)
+            }
+            (found, _) => Ok(found.map(|(_, id)| id)),
+        }
+    }
+
     async fn next_scanned(&mut self) -> Result<Option<Document>, Cause> {
-        let Some((_, id)) = self.scan.next(self.operation).await? else { return Ok(None) };
+        let Some(id) = self.next_name().await? else { return Ok(None) };
         // Sharding moves nothing, so the scan has gone on by the later route. A document that is named with its key may leave it.
         while self.route.shard_key().is_none() && trusted(&id).get_binary("key").is_ok() {
             self.update_route().await?;

@@ -42,7 +42,7 @@ pub(super) fn check_keys(
     // A successor's floor, and that of a group which takes a range from this one, are then above every fence.
     log.read_at(env, check.time);
     let participation = check.transaction.and_then(|it| it.participation);
-    let own = participation.map(|it| txns.held_for(env, &it).map_err(aborted)).transpose()?.map(|open| &open.writes);
+    let own = participation.map(|it| txns.kept_for(env, &it).map_err(aborted)).transpose()?.map(|open| &open.writes);
     let snapshot = check.transaction.map_or(Timestamp::MAX, |it| it.snapshot);
     let (view, mut errors) = (log.view(store), Vec::with_capacity(check.keys.len()));
     for CheckedKey { index, key, .. } in &check.keys {

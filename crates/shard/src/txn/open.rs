@@ -55,6 +55,8 @@ pub(crate) struct Open {
     pub(crate) refreshed_to: Option<Timestamp>,
     /// For a repeat of the last request.
     pub(crate) last_reply: Option<Written>,
+    /// A statement has failed. It is kept only for `CheckKeys`, until its router aborts it.
+    pub(crate) has_failed: bool,
     /// The latest entry that its statements have seen.
     pub(crate) seen: EntryNumber,
     /// As last seen here or reported by its router, and since when.
@@ -192,6 +194,12 @@ pub(crate) fn aborted(reason: AbortReason) -> Halt {
 impl Transactions {
     /// Checks that this primary holds what the router thinks it does, and that the router is not ahead of it.
     pub(crate) fn held_for(&self, env: &Env, participation: &Participation) -> Result<&Open, AbortReason> {
+        let open = self.kept_for(env, participation)?;
+        if open.has_failed { Err(AbortReason::StatementFailed) } else { Ok(open) }
+    }
+
+    /// As `held_for`, even if it can do no more.
+    pub(crate) fn kept_for(&self, env: &Env, participation: &Participation) -> Result<&Open, AbortReason> {
         let same_term = participation.sequence == 0 || participation.term == Some(env.term());
         let held =
             |open: &&Open| (same_term && participation.sequence <= open.sequence) || !Rule::CountStatements.holds();
@@ -254,6 +262,7 @@ impl Transactions {
             unposted: Vec::new(),
             refreshed_to: None,
             last_reply: None,
+            has_failed: false,
             seen: EntryNumber::NONE,
             stall: (Stall::Running, env.now().instant),
             stall_elsewhere: Stall::Running,

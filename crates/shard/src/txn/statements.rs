@@ -40,7 +40,7 @@ impl Transactions {
         waiters: &mut impl Waiters,
         attempt: Attempt,
         snapshot: Timestamp,
-        write: &Write,
+        (write, collection): (&Write, &CollectionState),
         options: StatementOptions<'_>,
         mut ran: Result<()>,
     ) -> Result<Written> {
@@ -76,11 +76,13 @@ impl Transactions {
                     locked_until,
                     unposted,
                 };
-                open.sequence += 1;
+                let has_failed = matches!(written.results.last(), Some(StatementResult::Failed(_)));
+                (open.sequence, open.has_failed) = (open.sequence + 1, has_failed);
                 open.keep_reply(written.clone());
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };
                 self.note_stall(env, waiters, attempt, stall);
-                if let Some(StatementResult::Failed(_)) = written.results.last() {
+                // An earlier statement, in another group, may yet prove to have taken a key that the transaction wrote here.
+                if has_failed && !collection.has_spanning_index {
                     self.abort_open(env, log, waiters, attempt, AbortReason::StatementFailed);
                 }
                 Ok(written)
