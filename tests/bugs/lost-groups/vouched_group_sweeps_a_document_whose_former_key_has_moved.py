@@ -1,15 +1,13 @@
 """A document gets a new shard key within its group, and the range of its former key then moves away. The group is vouched for on disks from before
-both. It takes the old version for an orphan and deletes it, so the document is gone altogether, though those disks had it. 0.4.0 does the same.
-
-No promise covers an old disk. But an operator may expect to lose only the writes that it lacks.
-
-Cause: crates/shard/src/migration/sweep.rs deletes whatever lies in a range that has left. The group cannot tell this document from one that moved, and was deleted since."""
+both. It cannot tell the old version from one that moved and was deleted since, so it must not serve it. But nor may the document be gone altogether:
+it must be among those that the group has set aside, and that `waybill given-up` prints."""
 from collections.abc import Callable
 from typing import Any
 
-from bson import MinKey
+from bson import MinKey, json_util
 from pymongo.errors import PyMongoError
 
+from _backups import waybill
 from _cluster import Cluster, require, run
 from _vouching import CatalogImages
 
@@ -51,7 +49,10 @@ def finding() -> tuple[bool, str]:
         insist(lambda: admin.command("moveRange", pallets.full_name, min={"bay": MinKey()}, max={"bay": 100}, toShard="g1"))
         images.vouch()
         held = insist(lambda: pallets.distinct("_id"))
-    return 1 not in held, f"of the pallets 1 and 2, which were both on the disks, it has {held}"
+        printed = [line for node in cluster.nodes("g0") for line in waybill("given-up", node["data_dir"]).stdout.splitlines()]
+        writes = [json_util.loads(line) for line in printed if "freight.pallets" in line]
+        aside = {it["document"]["_id"] for it in writes}
+    return 1 not in {*held, *aside}, f"of the pallets 1 and 2, which were both on the disks, it has {held}, and has set aside {sorted(aside)}"
 
 
 run(finding)
