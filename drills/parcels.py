@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pymongo
@@ -33,13 +34,13 @@ LARGE_CUSTOMER = 0
 LARGE_SHARE = 0.6
 
 
-def steps_of_the_page(uri: str) -> list[str]:
+def steps_of_the_page(uri: str, page: Path = PAGE) -> list[str]:
     """The code of each step. Only the cluster's address differs from the page."""
-    return re.findall(r"^```python\n(.*?)^```", PAGE.read_text().replace(PAGES_URI, uri), re.MULTILINE | re.DOTALL)
+    return re.findall(r"^```python\n(.*?)^```", page.read_text().replace(PAGES_URI, uri), re.MULTILINE | re.DOTALL)
 
 
 class Writer:
-    """One client, which alone writes its parcels. It repeats a write only if a validator has refused it."""
+    """One client, which alone writes its parcels. It repeats a write only if it was refused for the switch."""
 
     def __init__(self, client: pymongo.MongoClient[Document], number: int, seed: int, count: int, padding: int) -> None:
         self.client, self.parcels = client, client.freight.parcels
@@ -120,9 +121,11 @@ class Writer:
         one["tracking"], other["tracking"] = other["tracking"], one["tracking"]
 
     def delete(self) -> None:
-        key = self.ids.pop(self.random.randrange(len(self.ids)))
-        result = self.parcels.delete_one({"_id": key, "customer": self.expected.pop(key)["customer"]})
+        place = self.random.randrange(len(self.ids))
+        key = self.ids[place]
+        result = self.parcels.delete_one({"_id": key, "customer": self.expected[key]["customer"]})
         require(result.deleted_count == 1, f"a delete did not find {key}")
+        del self.ids[place], self.expected[key]
 
     def read(self) -> None:
         parcel = self.any_parcel()

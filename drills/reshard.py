@@ -4,7 +4,7 @@ It does not stage `reshardCollection`, which Waybill refuses. Nor does it change
 is `freight.parcels`, in which one customer has 60% of the data and the traffic, and which has writers of its own.
 
 1. Once the balancer has called that customer jumbo, it refines the key, and waits until the customer has been divided among groups.
-2. It changes the key altogether, by running the code of docs/operate/changing-a-shard-key.md. That refuses inserts and updates
+2. It changes the key altogether, by running the code of docs/operate/changing-a-shard-key.md. That refuses writes
    for a moment, and the writers repeat those. The longest such wait is `writes_refused_ms`, and `last_step_ms` times each line of that step.
 
 It passes if every parcel is as its writer was told after each stage, the writers see no other error, the new collection has the old one's

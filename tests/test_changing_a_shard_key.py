@@ -3,6 +3,7 @@
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from bson import Int64
@@ -10,9 +11,12 @@ from harness import Cluster, eventually, fails
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 
-from drills.parcels import Parcels, steps_of_the_page
+from drills.parcels import PAGE, Parcels, steps_of_the_page
 
 pytestmark = pytest.mark.waybill_only
+
+OLD_PAGE = Path(__file__).with_name("old_steps_for_a_shard_key.md")
+SIMPLE = {"locale": "simple"}
 
 
 @pytest.fixture(scope="module")
@@ -61,7 +65,7 @@ def test_the_steps_lose_nothing_under_writers_and_keep_the_definition(cluster, c
 
 
 @pytest.mark.parametrize("point", ["holdAfterFirstPrepare", "holdAfterVotes"])
-def test_a_delete_and_a_prepared_commit_in_the_pause_are_carried(cluster, client, run, point):
+def test_a_prepared_commit_is_carried_and_later_writes_are_refused(cluster, client, run, point):
     parcels = Parcels(client, seed=2, count=100, writers=1, padding=0)
     [writer] = parcels.writers
     client.admin.command("shardCollection", "freight.scans", key={"_id": "hashed"})
@@ -86,9 +90,86 @@ def test_a_delete_and_a_prepared_commit_in_the_pause_are_carried(cluster, client
     with fails(121):
         writer.scan()
     writer.read()
-    writer.delete()
+    with fails(121):
+        writer.delete()
     run(rename + rest)
+    writer.delete()
     assert parcels.audit() == 99
+
+
+@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
+def test_no_kind_of_write_passes_during_the_switch(cluster, client, run, page):
+    parcels = Parcels(client, seed=4, count=20, writers=1, padding=0)
+    old, [writer] = parcels.collection, parcels.writers
+    *preparation, switch = steps_of_the_page(cluster.uri, page)
+    until_rename, rename, rest = switch.partition("new.rename")
+    run("".join(preparation) + until_rename)
+    parcel, bypass = writer.any_parcel(), {"bypass_document_validation": True}
+    key = {"_id": parcel["_id"], "customer": parcel["customer"]}
+    writes = [
+        lambda session: old.insert_one(writer.new_parcel(), session=session, **bypass),
+        lambda session: old.update_one(key, {"$inc": {"scans": 1}}, session=session, **bypass),
+        lambda session: old.find_one(key, session=session) and old.update_one(key, {"$set": {"scans": 7}}, session=session, **bypass),
+        lambda session: old.update_many({}, {"$inc": {"scans": 1}}, session=session, **bypass),
+        lambda session: old.update_one({"tracking": "new"}, {"$set": {"region": "eu"}}, upsert=True, session=session, **bypass),
+        lambda session: old.find_one_and_delete({}, sort=[("_id", 1)], session=session),
+        lambda session: old.delete_many({}, session=session),
+    ]
+    with client.start_session() as session:
+        for write in writes:
+            with fails(121):
+                write(session)
+            with fails(121):
+                session.with_transaction(write)
+    with fails(121):
+        client.freight.aggregate([{"$documents": [parcel | {"scans": 1}]}, {"$merge": old.name}], bypassDocumentValidation=True)
+    run(rename + rest)
+    writer.scan()
+    assert parcels.audit() == 20
+    parcels.audit_new_definition()
+
+
+@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
+def test_a_switch_can_be_given_up(cluster, client, run, page):
+    parcels = Parcels(client, seed=5, count=20, writers=1, padding=0)
+    *preparation, switch = steps_of_the_page(cluster.uri, page)
+    run("".join(preparation) + switch.splitlines()[0])
+    [listed] = client.freight.list_collections(filter={"name": "parcels"})
+    assert listed["info"]["readOnly"] and "readOnly" not in listed["options"]
+    run(switch.splitlines()[-1] if page == OLD_PAGE else 'db.command("collMod", old.name, readOnly=False)')
+    parcels.writers[0].delete()
+    assert parcels.audit() == 19
+
+
+def test_a_validator_alone_stops_no_deletion(client):
+    client.freight.parcels.insert_one({})
+    client.freight.command("collMod", "parcels", validator={"$expr": False}, validationLevel="strict", validationAction="error")
+    assert client.freight.parcels.delete_one({}).deleted_count == 1
+
+
+@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
+def test_an_exact_index_stays_exact(cluster, client, run, page):
+    client.admin.command("addShardToZone", "g1", zone="eu")
+    parcels = client.freight.create_collection("parcels", collation={"locale": "en", "strength": 2})
+    parcels.create_index("code", unique=True, collation=SIMPLE)
+    parcels.create_index("name")
+    parcels.insert_one({"region": "eu", "tracking": 1, "code": "ab"})
+    before = parcels.index_information()
+    with fails(125, mentioning="code_1") if page == OLD_PAGE else contextlib.nullcontext():
+        run("".join(steps_of_the_page(cluster.uri, page)))
+    assert before.items() <= parcels.index_information().items()
+
+
+def test_only_a_copy_replaces_what_is_read_only(client):
+    db = client.freight
+    db.create_collection("parcels", validator={"scans": 0}).insert_one({"scans": 0})
+    db.command("collMod", "parcels", readOnly=True)
+    db.create_collection("other")
+    with fails(125, mentioning="validator"):
+        db.other.rename("parcels", dropTarget=True)
+    with fails(121):
+        db.other.aggregate([{"$out": "parcels"}])
+    assert db.parcels.count_documents({}) == 1
 
 
 def test_a_retry_across_the_switch_applies_once_and_a_stream_can_go_on(cluster, client, run):

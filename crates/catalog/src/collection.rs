@@ -201,7 +201,7 @@ impl CollectionEntry {
                 .map(|index| Index { id: index.id, spec: index.enforced_spec() })
                 .collect(),
             global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),
-            options: self.options.clone(),
+            options: self.options_for_groups(),
             ownership: Ownership {
                 starts: self.layout.owners(),
                 moves: self.moves.past.clone(),

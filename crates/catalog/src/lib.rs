@@ -28,6 +28,7 @@ mod namespace;
 mod options;
 mod outline;
 mod packing;
+mod read_only;
 mod refinement;
 mod rename;
 mod renewal;

@@ -15,6 +15,7 @@ use crate::{CollectionEntry, IndexChoice, IndexEntry, TimeSeries};
 pub struct Modification {
     pub options: Document,
     pub index: Option<(IndexChoice, Document)>,
+    pub read_only: Option<bool>,
 }
 
 impl CollectionEntry {
@@ -126,6 +127,7 @@ impl CollectionEntry {
             .chain(others)
             .collect();
         let mut next = self.with_new_rules().with_restored_options(&options)?;
+        next.is_read_only = self.is_read_only_after(modification);
         next.modifications = self.modifications.wrapping_add(1);
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
@@ -150,7 +152,7 @@ impl CollectionEntry {
     }
 }
 
-fn defaults() -> RawDocumentBuf {
+pub(crate) fn defaults() -> RawDocumentBuf {
     bson::rawdoc! { "validator": {}, "validationLevel": "strict", "validationAction": "error" }
 }
 

@@ -17,6 +17,9 @@ pub struct CollectionRef {
 /// The option of a collection that a restore is about to replace. No client may use its documents.
 pub const RESTORING_OPTION: &str = "restoring";
 
+/// Among a definition's options while its groups must refuse every write to it.
+pub const READ_ONLY_OPTION: &bson::raw::CStr = bson::cstr!("readOnly");
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collection {
     pub id: CollectionId,
@@ -213,4 +216,10 @@ pub struct Tally {
     pub documents: u64,
     #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
+}
+
+/// It has the code of a validator's refusal, which programs that wait out a change of shard key know to repeat.
+pub fn read_only_refusal(namespace: &str) -> waybill_document::Error {
+    let message = format!("{namespace} is read-only, until a copy replaces it or collMod sets readOnly to false");
+    waybill_document::Error::new(waybill_document::Code::DocumentValidationFailure, message)
 }

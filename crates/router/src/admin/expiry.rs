@@ -96,7 +96,7 @@ impl Admin {
         let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
         let mut entries = self.read_entries(None, with_lifetime).await?;
         // A restore's part has its lifetimes before its real name, and must stay as the backup has it until then.
-        entries.retain(|entry| database_of(&entry.namespace) != STAGING_DATABASE);
+        entries.retain(|entry| database_of(&entry.namespace) != STAGING_DATABASE && !entry.is_read_only);
         // A standby's groups would refuse every deletion. Its source does the expiring.
         if entries.is_empty() || !self.cluster_mode().await?.is_writable() {
             return Ok(());

@@ -34,6 +34,7 @@ pub struct CollectionInfo {
     pub ranges: Vec<RangeInfo>,
     pub zone_ranges: Vec<ZoneRange>,
     pub is_balancing_off: bool,
+    pub is_read_only: bool,
     /// When each of its recent moves ended, and the donor's name.
     pub moves: Vec<(Timestamp, String)>,
     /// In a list, large options and indexes lack their long fields.
@@ -97,6 +98,7 @@ impl CollectionInfo {
             index_ids,
             zone_ranges: entry.whole_zone_ranges()?,
             is_balancing_off: entry.is_balancing_off,
+            is_read_only: entry.is_read_only,
             is_abridged: entry.is_abridged,
             groups: entry.layout.groups(),
             moves: entry.moves.past.iter().map(|moved| (moved.time, GroupEntry::name_of(moved.from))).collect(),

@@ -8,7 +8,7 @@ use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
 use waybill_catalog::CollectionEntry;
 use waybill_document::{Cap, Code, IndexSpec, trusted};
-use waybill_protocol::Document;
+use waybill_protocol::{Document, read_only_refusal};
 
 use super::describe::CollectionInfo;
 use super::{Ddl, DdlCommand};
@@ -42,6 +42,7 @@ impl Definition {
             Some(CollectionInfo { namespace, shard_key: Some(_), .. }) => {
                 Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
             }
+            Some(CollectionInfo { namespace, is_read_only: true, .. }) => Err(read_only_refusal(&namespace)),
             Some(CollectionInfo { namespace, zone_ranges, .. }) if !zone_ranges.is_empty() => {
                 Err(Cause::new(Code(28769), format!("{namespace} has zone ranges, which $out would lose: use $merge")))
             }

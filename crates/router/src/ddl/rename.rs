@@ -92,6 +92,9 @@ impl Ddl {
                 return Err(Cause::new(Code::ConflictingOperationInProgress, message));
             }
             check(source, replaced)?;
+            if let Some(original) = replaced.filter(|it| it.is_read_only && !is_restore) {
+                original.check_replaceable_by(source)?;
+            }
             if self.has_lost_results(source).await? {
                 let message = format!("a group was lost with results of this $out, so {to} has not been replaced");
                 return Err(Cause::new(Code(125), message));

@@ -458,7 +458,7 @@ fn write_and_list(cluster: &mut Cluster, has_balancer: bool, document: RawDocume
 fn a_listed_validator_is_enforced_wherever_its_router_dies() {
     let options = bytes(rawdoc! { "validator": { "port": { "$gte": 0 } } });
     die_during(
-        async |it| it.ddl().modify_collection(A, Modification { options, index: None }).await,
+        async |it| it.ddl().modify_collection(A, Modification { read_only: None, options, index: None }).await,
         |cluster, has_balancer| {
             let (is_accepted, listed) = write_and_list(cluster, has_balancer, rawdoc! { "_id": 2, "port": -1 });
             assert_eq!(is_accepted, trusted(&listed.options).is_empty());
@@ -498,7 +498,8 @@ async fn convert(operation: &mut Operation) -> Result<bool> {
 }
 
 fn change_index(cluster: &mut Cluster, name: &str, changes: RawDocumentBuf) -> Result<(), Code> {
-    let change = Modification { options: bytes(rawdoc! {}), index: Some((by_name(name), bytes(changes))) };
+    let change =
+        Modification { read_only: None, options: bytes(rawdoc! {}), index: Some((by_name(name), bytes(changes))) };
     on(cluster, 2, async |it| it.ddl().modify_collection(A, change).await).map(drop)
 }
 
@@ -731,8 +732,10 @@ fn out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile() {
         |cluster| {
             let options = bytes(rawdoc! { "validator": { "port": 1 } });
             on(cluster, 1, async |it| it.ddl().create_collection(B).await).unwrap();
-            on(cluster, 1, async |it| it.ddl().modify_collection(B, Modification { options, index: None }).await)
-                .unwrap();
+            on(cluster, 1, async |it| {
+                it.ddl().modify_collection(B, Modification { read_only: None, options, index: None }).await
+            })
+            .unwrap();
         },
         |cluster| {
             on(cluster, 1, async |it| it.ddl().shard_collection(B, bytes(rawdoc! { "_id": 1 }), false).await).unwrap()

@@ -206,7 +206,7 @@ fn a_drain_ends_beside_changes_of_validator_that_never_pause() {
             .await
             .unwrap()
             .ddl()
-            .modify_collection(STOCK, Modification { options, index: None })
+            .modify_collection(STOCK, Modification { read_only: None, options, index: None })
             .await
             .unwrap();
     });

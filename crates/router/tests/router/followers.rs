@@ -31,7 +31,7 @@ fn watch(start: StreamStart) -> impl AsyncFnOnce(Client) -> Result<Batch> {
 fn with_precommitted(write: WriteOp) -> (Cluster, ResumeToken) {
     let mut cluster = Cluster::with_stock();
     let options = bytes(rawdoc! { "changeStreamPreAndPostImages": { "enabled": true } });
-    let images = Modification { options, index: None };
+    let images = Modification { read_only: None, options, index: None };
     cluster.run(0, async |it| it.begin().await?.ddl().modify_collection(STOCK, images).await).unwrap();
     let opening = token(&cluster.run(0, watch(StreamStart::Now)).unwrap().resume_token.unwrap());
     let bulk = (0..BULK).map(|nth| insert(rawdoc! { "_id": 10 + nth, "site": 0, "count": 0 }));

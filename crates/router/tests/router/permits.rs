@@ -147,8 +147,11 @@ fn a_write_that_nobody_repeats_does_nothing_after_a_fence() {
 #[test]
 fn a_restores_fence_stops_the_late_closing_of_a_name_in_any_database() {
     let close = async |it: &mut Operation, _| {
-        let closing =
-            waybill_catalog::Modification { options: bytes(rawdoc! { "restoring": "replacing" }), index: None };
+        let closing = waybill_catalog::Modification {
+            read_only: None,
+            options: bytes(rawdoc! { "restoring": "replacing" }),
+            index: None,
+        };
         it.ddl().modify_collection(STOCK, closing).await.map(drop)
     };
     hold_each_write(Cluster::with_stock, close, |cluster, late| {

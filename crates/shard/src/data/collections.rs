@@ -11,7 +11,7 @@ use waybill_document::{
 };
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash,
-    RESTORING_OPTION, SessionId, Survivors, Timestamp,
+    READ_ONLY_OPTION, RESTORING_OPTION, SessionId, Survivors, Timestamp,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -50,6 +50,7 @@ pub(crate) struct CollectionState {
     pub(crate) orphan_ranges: OrphanRanges,
     pub(crate) cap: Option<Cap>,
     is_restoring: bool,
+    is_read_only: bool,
     validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
@@ -135,6 +136,7 @@ impl CollectionState {
         Ok(Self {
             cap: Cap::of_options(trusted(&definition.options))?,
             is_restoring: field(trusted(&definition.options), RESTORING_OPTION).is_some(),
+            is_read_only: field(trusted(&definition.options), READ_ONLY_OPTION.as_str()).is_some(),
             name: NameHash::of(&definition.namespace),
             definition,
             shard_key: shard_key.map(Arc::new),
@@ -174,6 +176,10 @@ impl CollectionState {
 
     pub(crate) fn is_restoring(&self) -> bool {
         self.is_restoring
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.is_read_only
     }
 
     pub(crate) fn id(&self) -> CollectionId {

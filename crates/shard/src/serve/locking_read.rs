@@ -42,8 +42,9 @@ pub(super) fn lock_for_read(
     let (Change::Lock { target, limit }, false) = (change, txns.take_forgone(attempt)) else {
         return Ok(StatementResult::NO_MATCH);
     };
-    // A write that its router answered could not be refused for lack of space, nor because the cluster is read-only.
-    if env.disk_full() || !data.mode().is_writable() || context.collection.has_moved_under(change, context.snapshot) {
+    // A write that its router answered could not be refused for lack of space, nor because anything is read-only.
+    let is_writable = data.mode().is_writable() && !context.collection.is_read_only();
+    if env.disk_full() || !is_writable || context.collection.has_moved_under(change, context.snapshot) {
         return Ok(StatementResult::NO_MATCH);
     }
     let (mut claimed, mut refreshed_to) = (claim_matches(env, log, data, txns, context, attempt, target, *limit), None);

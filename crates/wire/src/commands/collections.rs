@@ -6,7 +6,7 @@ use waybill_catalog::Action;
 use waybill_document::{
     Code, Collation, Error, Filter, IndexSpec, MetaField, Validator, WORK_MAX, WorkMeter, compare, field, trusted,
 };
-use waybill_protocol::{Document, IMAGES_OPTION, RESTORING_OPTION};
+use waybill_protocol::{Document, IMAGES_OPTION, READ_ONLY_OPTION, RESTORING_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
 use super::reads::{collation, listing_cursor_option};
@@ -102,11 +102,12 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
     take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
     take_lifetime(&mut call.arguments, &mut options)?;
     let options: Document = options.into_bytes().into();
+    let read_only = call.arguments.optional(READ_ONLY_OPTION.as_str())?;
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
     call.finish_arguments()?;
     if let Some((choice, changes)) = index.as_ref().filter(|(_, changes)| field(trusted(changes), "unique").is_some()) {
-        if trusted(changes).iter().count() > 1 || !trusted(&options).is_empty() {
+        if trusted(changes).iter().count() > 1 || !trusted(&options).is_empty() || read_only.is_some() {
             return Err(
                 Error::new(Code::InvalidOptions, "'unique' cannot be combined with any other modification").into()
             );
@@ -117,7 +118,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
         return Ok(());
     }
     let changes = index.as_ref().map(|(_, changes)| changes.clone());
-    let before = operation.ddl().modify_collection(&namespace, Modification { options, index }).await?;
+    let before = operation.ddl().modify_collection(&namespace, Modification { options, index, read_only }).await?;
     let Some((before, changes)) = before.zip(changes) else { return Ok(()) };
     let mut report = RawDocumentBuf::new();
     for (name, new) in trusted(&changes).iter().flatten() {
@@ -363,7 +364,7 @@ pub(super) fn is_time_series(collection: &CollectionInfo) -> bool {
 fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
     let mut entry = name_and_type(&collection.namespace, type_of(is_time_series(collection)));
     entry.append(cstr!("options"), MetaField::marking(trusted(&collection.options), false));
-    let mut info = rawdoc! { "readOnly": false, "uuid": uuid(collection) };
+    let mut info = rawdoc! { "readOnly": collection.is_read_only, "uuid": uuid(collection) };
     // Whoever may replace a collection may not be allowed to read `config.tags`.
     if !collection.zone_ranges.is_empty() {
         info.append(cstr!("hasZones"), true);

@@ -264,7 +264,11 @@ async fn switch(it: &mut Operation, namespace: &str, feature: Feature, is_on: bo
                 rawdoc! {}
             };
             let options = bytes(rawdoc! { "validator": validator });
-            return it.ddl().modify_collection(namespace, Modification { options, index: None }).await.map(drop);
+            return it
+                .ddl()
+                .modify_collection(namespace, Modification { read_only: None, options, index: None })
+                .await
+                .map(drop);
         }
         _ if !is_on => {
             return match it.ddl().drop_indexes(namespace, IndexChoice::Names(vec![name.into()])).await {
