@@ -1,18 +1,15 @@
 """Members and routers that are neither well nor dead. Cutting links needs nftables, and root."""
 
 import contextlib
-import os
-import socket
-import struct
 import time
 
 import bson
 import pytest
+import raw
 from harness import eventually, fails, free_ports
 from pymongo import MongoClient
 from test_router_threads import filled, metric
 from test_tls import waybill
-from tools import read_frame
 
 from drills.cluster import Cluster
 from drills.launcher import run
@@ -124,19 +121,14 @@ def test_drivers_leave_a_router_that_is_cut_off(cluster, clients):
 
 
 def test_a_cut_off_router_turns_nodes_transactions_away_with_a_code_that_keeps_its_pool(cluster, clients):
-    def send(connection, command):
-        body = bson.encode({**command, "$db": "freight"})
-        connection.sendall(struct.pack("<iiiiIB", 21 + len(body), 1, 0, 2013, 0, 0) + body)
-        return bson.decode(read_frame(connection.makefile("rb"))[21:])
-
     lost = cluster.routers()[0]
-    with socket.create_connection(("127.0.0.1", lost.port)) as connection:
-        assert send(connection, {"hello": 1, "client": {"driver": {"name": "nodejs", "version": "7"}}})["ok"]
+    with raw.Connection(lost.port) as connection:
+        assert connection.command("admin", {"hello": 1, "client": {"driver": {"name": "nodejs", "version": "7"}}})["ok"]
         with cluster.firewall.cut([lost], [process for process in cluster.status() if process.kind == "node"]):
-            transaction = {"lsid": {"id": bson.Binary(os.urandom(16), 4)}, "txnNumber": bson.Int64(1), "autocommit": False}
-            refusal = send(connection, {"insert": "pallets", "documents": [{}], "startTransaction": True, **transaction})
+            transaction = {"lsid": raw.new_session(), "txnNumber": bson.Int64(1), "autocommit": False}
+            refusal = connection.command("freight", {"insert": "pallets", "documents": [{}], "startTransaction": True, **transaction})
             assert (refusal["code"], refusal["errorLabels"]) == (NOT_TO_BE_CHOSEN, ["TransientTransactionError"])
-            assert not send(connection, {"hello": 1})["ok"]
+            assert connection.command("admin", {"hello": 1})["ok"]
     write(clients[0])
 
 

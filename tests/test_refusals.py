@@ -88,7 +88,7 @@ def test_a_write_that_was_refused_is_repeated_after_the_pause_that_it_was_told(r
     getattr(login("clerk", event_listeners=[replies]).freight.stock, write)({"_id": 0}, ONE_MORE)
     [refusal] = replies.failures
     assert crates(root)[0] == 1
-    assert "NoWritesPerformed" in refusal["errorLabels"] and refusal["baseBackoffMS"] == 500
+    assert {"RetryableError", "NoWritesPerformed"} & set(refusal["errorLabels"]) == {"RetryableError"} and refusal["baseBackoffMS"] == 500
     assert ("RetryableWriteError" in refusal["errorLabels"]) == (write == "update_one")
 
 
@@ -96,9 +96,9 @@ def test_an_application_is_not_told_that_nothing_was_written_if_an_earlier_copy_
     replies = Replies(after_failure=lambda: refuse(root, "update", "alwaysOn"))
     stock = login("clerk", event_listeners=[replies], maxAdaptiveRetries=1).freight.stock
     refuse(root, "update", {"times": 1}, closeConnection=True)
-    with pytest.raises(ConnectionFailure) as caught:
+    with fails(OVERLOADED) as caught:
         stock.update_one({"_id": 0}, ONE_MORE)
-    assert replies.failures[-1]["code"] == OVERLOADED and not caught.value.has_error_label("NoWritesPerformed")
+    assert caught.value.has_error_label("RetryableWriteError") and not caught.value.has_error_label("NoWritesPerformed")
 
 
 def test_an_overloaded_commit_is_repeated_with_pauses_and_commits_once(root, login):

@@ -7,9 +7,11 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 import urllib.error
 import urllib.request
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -18,6 +20,8 @@ import raw
 from harness import WAYBILL, Cluster, eventually, free_ports, shard
 from pymongo import MongoClient
 from pymongo.errors import ServerSelectionTimeoutError
+
+from drills.launcher import paused
 
 PASSWORD = "admin-s3cret"
 NODE_PORT = 7400
@@ -156,6 +160,17 @@ def test_a_stranger_is_not_told_why_a_node_is_not_ready(cluster):
         eventually(lambda: "waiting for" in reason(context(cluster, cluster.secrets / "monitor.pem")), "a monitor is told")
         assert "waiting for" not in reason(context(cluster))
     eventually(lambda: all(cluster.process(f"g1-{it}")["state"] in ("primary", "backup") for it in "abc"), "the group is back")
+
+
+def test_routers_learn_from_each_other_that_the_nodes_are_away_and_let_requests_wait(cluster, client):
+    with ThreadPoolExecutor(1) as pool:
+        client.freight.waiting.insert_one({})
+        # Routers read each other's addresses once a second.
+        time.sleep(2)
+        with paused([node["pid"] for node in cluster.processes(kind="node")]):
+            update = pool.submit(client.freight.waiting.update_many, {}, {"$inc": {"n": 1}})
+            time.sleep(5)
+        assert update.result(60).modified_count == 1
 
 
 def test_the_status_command_speaks_tls(cluster):

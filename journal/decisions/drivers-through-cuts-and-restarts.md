@@ -2,6 +2,8 @@
 
 *2027-01-10 · operations · current*
 
+The held handshake, and the failed `hello`, have since been [replaced](leaving-drivers-their-pools.md).
+
 **The problem.** Six scripts showed errors that reached applications, with no wrong answer. Earlier pages had weighed fixes, and built none. They have three causes.
 
 ## A cut-off router failed every handshake at once

@@ -73,6 +73,8 @@ impl VersionGate {
     pub const REFUSED_BUILDS: Self = Self(33);
     /// A collection may be read-only, as its entry and its definition's options say.
     pub const READ_ONLY_COLLECTIONS: Self = Self(33);
+    /// The catalog lists the routers that have run lately.
+    pub const ROUTER_ROSTER: Self = Self(33);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

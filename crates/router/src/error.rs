@@ -30,7 +30,7 @@ pub enum Advice {
     RepeatCommit,
     /// The write may or may not have been applied, and a repeat will apply it once: `RetryableWriteError`.
     RepeatWrite,
-    /// This copy of the command has changed nothing: `SystemOverloadedError`, `RetryableError` and `NoWritesPerformed`.
+    /// This copy of the command has changed nothing, so a driver may send it again: `SystemOverloadedError` and `RetryableError`.
     BackOff,
     /// The statement has not run, but its transaction may be open on another router, and nobody could be told to stop it.
     /// Any error would say that it has aborted. So close the connection: a driver then runs it again under a new number.

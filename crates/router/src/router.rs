@@ -68,6 +68,16 @@ impl Router {
         stats
     }
 
+    /// Whether some thread has been cut off from the nodes since the last call. Each says so with every ping.
+    pub fn take_was_cut_off(&self) -> bool {
+        self.0.runtime.outlook.take_was_cut_off()
+    }
+
+    /// Whether a thread that is cut off is to let its requests wait, since no other router is known to do better. At first it does not.
+    pub fn keep_clients(&self, keeps: bool) {
+        self.0.runtime.outlook.keep_clients(keeps);
+    }
+
     /// A connection has been refused. Give its address only if one from any other would have been let in.
     pub fn note_turned_away(&self, address: Option<IpAddr>) {
         self.0.transaction.note_turned_away(address);

@@ -7,13 +7,16 @@ use crate::call::Call;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Driver {
+    Go,
     Java,
     Node,
     PyMongo,
-    /// That of Waybill's own tools.
-    Own,
-    #[default]
     Other,
+    /// That of Waybill's own tools, which try one router after another.
+    Own,
+    /// The client has not described itself, as every driver does.
+    #[default]
+    Absent,
 }
 
 /// What a driver has opened a connection for.
@@ -29,12 +32,18 @@ impl Driver {
     pub(crate) fn of(client: &RawDocument) -> Self {
         let name = client.get_document("driver").and_then(|driver| driver.get_str("name")).unwrap_or_default();
         let known = [
+            ("mongo-go-driver", Self::Go),
             ("mongo-java-driver", Self::Java),
             ("nodejs", Self::Node),
             ("PyMongo", Self::PyMongo),
             ("waybill", Self::Own),
         ];
         known.into_iter().find(|(prefix, _)| name.starts_with(prefix)).map_or(Self::Other, |(_, driver)| driver)
+    }
+
+    /// Whether it has monitors, and a pool for each router.
+    pub(crate) fn is_stock(self) -> bool {
+        !matches!(self, Self::Own | Self::Absent)
     }
 }
 

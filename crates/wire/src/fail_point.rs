@@ -11,8 +11,9 @@ use waybill_router::Advice;
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::commands::{self, Command, Kind};
-use crate::dispatch::{Answer, purpose_of};
-use crate::reply::{self, Purpose, RETRYABLE_CODES, RETRYABLE_WRITE, TRANSIENT};
+use crate::dispatch::Answer;
+use crate::labels::{Labels, Purpose, RETRYABLE_CODES};
+use crate::reply;
 
 /// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
 const TRANSIENT_CODES: [i32; 6] = [24, 112, 239, 246, 251, 267];
@@ -122,46 +123,47 @@ impl Fault {
         }
         let code = self.code?;
         let error = Error::new(code, "Failing command via 'failCommand' failpoint");
-        let fail = if self.labels.is_some() { reply::failure } else { reply::paced_failure };
-        fail(call.reply, &error, &self.labels(code, command, call));
+        let (labels, backoff) = self.labels(code, command, call);
+        reply::failure(call.reply, &error, &labels, backoff);
         Some(Answer::Complete)
     }
 
     /// Whether it added a `writeConcernError` to the reply of a command that has run.
     pub(crate) fn spoil_write_concern(&self, command: &Command, call: &mut Call) -> bool {
         let Some(error) = &self.write_concern_error else { return false };
-        let mut labels = self.labels(Code(error.get_i32("code").unwrap_or_default()), command, call);
+        let (mut labels, _) = self.labels(Code(error.get_i32("code").unwrap_or_default()), command, call);
         // A driver that saw this would run a committed transaction again.
-        labels.retain(|label| *label != TRANSIENT);
+        labels.retain(|label| *label != "TransientTransactionError");
         call.reply.document("writeConcernError", error.as_bytes());
         reply::error_labels(call.reply, &labels);
         true
     }
 
     /// As MongoDB would label the code, or for an overload, as a real refusal is. Only a stream's real errors are labelled by their code.
-    fn labels(&self, code: Code, command: &Command, call: &Call) -> Vec<&str> {
+    fn labels(&self, code: Code, command: &Command, call: &Call) -> (Vec<&str>, Option<Duration>) {
         if let Some(labels) = &self.labels {
-            return labels.iter().map(String::as_str).collect();
+            return (labels.iter().map(String::as_str).collect(), None);
         }
         let is_statement = call.options.in_transaction && command.kind != Kind::EndTransaction;
         let is_retryable = RETRYABLE_CODES.contains(&code.0);
-        if code == Code::IngressRequestRateLimitExceeded && self.code.is_some() {
+        let of =
+            |advice, purpose| Labels::of(&waybill_router::Error { cause: Error::new(code, ""), advice }, purpose, None);
+        let labels = if code == Code::IngressRequestRateLimitExceeded && self.code.is_some() {
             let advice = match command.kind {
                 Kind::EndTransaction => Advice::None,
                 _ if is_statement => Advice::RerunTransaction,
                 _ => Advice::BackOff,
             };
-            let refusal = waybill_router::Error { cause: Error::new(code, ""), advice };
-            reply::labels(&refusal, purpose_of(call.connection, call.message)).to_vec()
+            of(advice, Purpose::of(call.connection, call.message))
         } else if call.options.in_transaction && TRANSIENT_CODES.contains(&code.0) || is_statement && is_retryable {
-            vec![TRANSIENT]
+            of(Advice::RerunTransaction, Purpose::Other)
         } else if is_retryable && call.options.transaction_number.is_some() {
-            vec![RETRYABLE_WRITE]
+            of(Advice::RepeatWrite, Purpose::Other)
         } else if self.fails_in_cursor {
-            let purpose = if call.connection.is_watching.get() { Purpose::Stream } else { Purpose::Other };
-            reply::labels(&Error::new(code, "").into(), purpose).to_vec()
+            of(Advice::None, if call.connection.is_watching.get() { Purpose::Stream } else { Purpose::Other })
         } else {
-            Vec::new()
-        }
+            Labels::default()
+        };
+        (labels.names.to_vec(), labels.backoff)
     }
 }

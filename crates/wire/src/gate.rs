@@ -8,8 +8,7 @@ use crate::outline::Outline;
 
 /// Only new reads and writes of documents wait. A `getMore` has memory and versions kept for it, and an operator's commands must work under overload.
 pub(crate) async fn pass(command: &'static Command, call: &Call<'_>, context: &mut Context) -> Result<Option<Place>> {
-    let is_read = matches!(command.name, "find" | "aggregate" | "count" | "distinct");
-    if !(command.kind == Kind::Write || is_read && !["admin", CONFIG_DATABASE].contains(&call.database)) {
+    if !is_for_documents(command, call) {
         return Ok(None);
     }
     let (tenant, collection) = (call.connection.tenant(), call.subject.peek().as_str().unwrap_or(""));
@@ -20,4 +19,9 @@ pub(crate) async fn pass(command: &'static Command, call: &Call<'_>, context: &m
     };
     let arrival = Arrival { tenant, command: command.name, database: call.database, collection };
     call.worker().admit(context, arrival, heading).await
+}
+
+pub(crate) fn is_for_documents(command: &Command, call: &Call<'_>) -> bool {
+    let is_read = matches!(command.name, "find" | "aggregate" | "count" | "distinct");
+    command.kind == Kind::Write || is_read && !["admin", CONFIG_DATABASE].contains(&call.database)
 }

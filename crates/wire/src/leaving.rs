@@ -1,13 +1,15 @@
 //! Seeing clients off a router that is stopping or cut off, so that none of them meets an error.
 //!
-//! MongoDB's way to stop is to fail `hello`. A driver then forgets the router at once, and the transactions and cursors
-//! that are pinned to it fail. But drivers also avoid a router that is over 15 ms slower than another, while pinned work
-//! goes on. They time a `hello` every ten seconds, so a router that is leaving answers those slowly.
+//! Invariant: such a router never makes a stock driver clear its pool. A failed handshake or `hello`, `ShutdownInProgress` and a closed connection all do,
+//! and the driver then fails whoever waits for a connection. PyMongo's, Java's and Node's repeat such a bulk write wrongly: they
+//! leave out a part, use an old number, or send a batch twice. So there are two other means:
 //!
-//! A driver that knows one address cannot be steered, and is sent away with `ShutdownInProgress`. Closing its
-//! connections would not do: Node's repeats only the first of the writes that lose theirs together.
+//! - Drivers avoid a router that is over 15 ms slower than another, while pinned work goes on. They time a `hello` every ten
+//!   seconds, so it answers those slowly.
+//! - A command that cannot be served fails with `InterruptedDueToReplStateChange`. Its driver keeps the pool, and chooses no more
+//!   of this router until a `hello` is answered, so that is held back. Those who were waiting for a connection get one, and are refused in turn.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use bson::RawDocument;
@@ -18,6 +20,7 @@ use crate::call::Call;
 use crate::commands::{Command, Kind};
 use crate::drivers::{Driver, Role};
 use crate::frontend::{Frontend, Service};
+use crate::labels::Purpose;
 
 /// Drivers smooth their timings, with a new one counting for a fifth or a tenth.
 const SLOW_HELLO: Duration = Duration::from_millis(500);
@@ -31,10 +34,6 @@ const REMINDER_DIVISOR: u32 = 5;
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
 /// Node's driver repeats its latest timing until that counts in full, so its pool's requests need not wait as long.
 const SLOW_FIRST_HELLO_OF_NODE: Duration = Duration::from_millis(50);
-/// A router that is cut off takes up to half of this to refuse a statement.
-const DIVERSION_ROUND: Duration = Duration::from_secs(1);
-/// Node's driver gives a `hello` thirty seconds.
-const DIVERSION_ROUNDS_MAX: u32 = 15;
 const CHECK_HELD_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +43,7 @@ pub enum Leaving {
     /// Only transactions and cursors that have begun are served. Other commands are held, since refusing one would make
     /// its driver give those up.
     Closing = 2,
-    /// Those others are refused. No `hello` is answered, or their only retry would come here too.
+    /// Those others are refused. No monitor is answered, or their only retry would come here too.
     Closed = 3,
 }
 
@@ -52,10 +51,8 @@ pub enum Leaving {
 pub(crate) struct LeavingFlag {
     stage: AtomicU8,
     earlier_drains: AtomicU8,
-    /// A command has been held, so some client knows no other router.
+    /// A command has been held or refused, so some client knows no other router.
     has_held: AtomicBool,
-    /// Counts the errors of `divert_if_node`.
-    diversions: AtomicU64,
 }
 
 impl Service {
@@ -126,6 +123,10 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
         monitor.set((!delay.is_zero()).then_some(Monitor::Polling { is_steered: false, was_slowed: false }));
     }
     if !call.router_is(Leaving::Steering) {
+        // Less than a drain's delay, which may soon have to outdo it.
+        if call.worker().is_giving_up() && !call.streams && monitor.get().is_some() {
+            call.worker().sleep(SLOW_FIRST_HELLO).await;
+        }
         return;
     }
     // A monitor's long wait is not timed.
@@ -137,7 +138,8 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
             monitor.set(Some(Monitor::Polling { is_steered: true, was_slowed: first_delay.is_none() }));
         }
     }
-    if call.router_is(Leaving::Closed) {
+    // A command may be waiting for a new connection, and must get it before the process ends.
+    if call.router_is(Leaving::Closed) && client.is_none_or(|client| Role::of(call, client) == Role::Monitor) {
         std::future::pending::<()>().await;
     }
 }
@@ -173,8 +175,9 @@ pub(crate) async fn hold(command: &Command, call: &Call<'_>) {
 /// Why the command must go to another router, or to this one's successor, without running here.
 pub(crate) fn refusal(command: &Command, call: &Call<'_>, mode: Mode) -> Option<Error> {
     let reason = if call.router_is(Leaving::Closed) {
+        call.connection.host.shared.leaving.has_held.store(true, Relaxed);
         "this router is stopping"
-    } else if is_stranded(call) {
+    } else if call.worker().is_giving_up() && may_be_turned_away(command, call) {
         "this router is cut off from the nodes"
     } else {
         return None;
@@ -182,61 +185,56 @@ pub(crate) fn refusal(command: &Command, call: &Call<'_>, mode: Mode) -> Option<
     is_new_work(command, mode).then(|| Error::new(Code::ShutdownInProgress, reason))
 }
 
-/// For a `refusal`. Drivers then repeat even a command that is not retryable, such as `updateMany`.
-pub(crate) fn unrun(command: &Command, error: waybill_router::Error) -> waybill_router::Error {
-    let is_plain_write = error.advice == Advice::None && command.kind == Kind::Write;
-    waybill_router::Error { advice: if is_plain_write { Advice::BackOff } else { error.advice }, ..error }
+/// An operator's questions are for this router, and a stream that resumes has no other try.
+fn may_be_turned_away(command: &Command, call: &Call<'_>) -> bool {
+    let connection = call.connection;
+    let is_for_documents = || connection.driver.get().is_stock() && crate::gate::is_for_documents(command, call);
+    (connection.is_load_balanced() || is_for_documents()) && Purpose::of(connection, call.message) != Purpose::Stream
 }
 
-/// Behind a load balancer a driver has no monitor, so only a command's failure can make it drop its connections here.
-pub(crate) fn evict_if_balanced(command: &Command, call: &Call<'_>, error: &mut waybill_router::Error) {
-    if error.cause.code == Code::HostUnreachable && is_stranded(call) {
+/// For a `refusal`. Drivers then repeat even a command that is not retryable, such as `updateMany` or `createIndexes`,
+/// and give a retryable write one more try.
+pub(crate) fn unrun(command: &Command, call: &Call<'_>, error: waybill_router::Error) -> waybill_router::Error {
+    let is_plain = error.advice == Advice::None && !call.options.in_transaction && !is_balanced_read(command, call);
+    let may_resend = is_plain || error.advice == Advice::RepeatWrite;
+    waybill_router::Error { advice: if may_resend { Advice::BackOff } else { error.advice }, ..error }
+}
+
+/// Gives the error of a router that is stopping or cut off the code that makes its driver go elsewhere.
+pub(crate) fn divert(command: &Command, call: &Call<'_>, error: &mut waybill_router::Error) {
+    let is_own_trouble = match error.cause.code {
+        Code::ShutdownInProgress => true,
+        Code::HostUnreachable => call.worker().is_giving_up(),
+        _ => false,
+    };
+    if !is_own_trouble {
+        return;
+    }
+    if call.connection.is_load_balanced() {
+        // Such a driver has no monitor, and must drop its connections here. It fails none who wait for one.
         error.cause.code = Code::ShutdownInProgress;
-    }
-    // Node's driver repeats a read on the same connection, unless it is closed.
-    let is_read = error.advice == Advice::None && command.kind != Kind::Write && !call.options.in_transaction;
-    if error.cause.code == Code::ShutdownInProgress && is_read && call.connection.is_load_balanced() {
-        error.advice = Advice::HangUp;
-    }
-}
-
-/// A failed `hello` makes Node's driver clear its pool, and fail every statement that is waiting for a connection, with no label that
-/// would have it run again. This code makes it leave the router, and keep the pool. So those statements come here, and are given their
-/// labels, while `hello` is held back.
-pub(crate) fn divert_if_node(call: &Call<'_>, error: &mut waybill_router::Error) {
-    if error.cause.code == Code::HostUnreachable
-        && matches!(error.advice, Advice::RerunTransaction | Advice::RepeatCommit)
-        && call.connection.driver.get() == Driver::Node
-        && call.worker().is_cut_off()
-    {
+        if error.advice == Advice::None && is_balanced_read(command, call) {
+            error.advice = Advice::HangUp;
+        }
+    } else if call.connection.driver.get().is_stock() {
         error.cause.code = Code::InterruptedDueToReplStateChange;
-        call.connection.host.shared.leaving.diversions.fetch_add(1, Relaxed);
     }
 }
 
-/// Comes before a `hello` of Node's fails. It waits for as long as `divert_if_node` is still refusing statements, unless the nodes return.
-pub(crate) async fn await_diversions(call: &Call<'_>) {
-    let diversions = || call.connection.host.shared.leaving.diversions.load(Relaxed);
-    for _ in 0..DIVERSION_ROUNDS_MAX {
-        let before = diversions();
-        await_nodes(call, DIVERSION_ROUND).await;
-        if diversions() == before {
-            return;
+/// Node's driver repeats one on the same connection, unless that is closed.
+fn is_balanced_read(command: &Command, call: &Call<'_>) -> bool {
+    call.connection.is_load_balanced() && command.kind != Kind::Write && !call.options.in_transaction
+}
+
+/// Holds a driver's `hello` for `wait`. If the router gives up meanwhile, it ends as soon as the nodes return, so that the driver does too.
+pub(crate) async fn await_news(call: &Call<'_>, wait: Duration) {
+    let worker = call.worker();
+    let until = worker.now().instant + wait;
+    if worker.stay_in_touch(wait).await.is_err() {
+        while worker.is_giving_up() && worker.now().instant < until {
+            worker.sleep(CHECK_HELD_EVERY).await;
         }
     }
-}
-
-/// Returns once the router is no longer cut off, or after `patience`.
-pub(crate) async fn await_nodes(call: &Call<'_>, patience: Duration) {
-    let worker = call.worker();
-    let give_up_at = worker.now().instant + patience;
-    while worker.is_cut_off() && worker.now().instant < give_up_at {
-        worker.sleep(CHECK_HELD_EVERY).await;
-    }
-}
-
-fn is_stranded(call: &Call<'_>) -> bool {
-    call.connection.is_load_balanced() && call.worker().is_cut_off()
 }
 
 fn is_new_work(command: &Command, mode: Mode) -> bool {

@@ -21,6 +21,7 @@ mod finished;
 mod frame;
 mod frontend;
 mod gate;
+mod labels;
 mod leaving;
 mod local;
 mod long_reply;

@@ -3,6 +3,7 @@
 use waybill_document::{Code, Error};
 
 use crate::frame::Envelope;
+use crate::frontend::Frontend;
 use crate::reply;
 use crate::writer::Writer;
 
@@ -24,7 +25,7 @@ pub enum Refusal {
 impl Refusal {
     /// The frame that answers a message of `length` bytes, once `received` has enough of its start. It is empty if the
     /// message wants no reply.
-    pub fn reply_to(self, received: &[u8], length: usize) -> Option<Vec<u8>> {
+    pub fn reply_to(self, frontend: &Frontend, received: &[u8], length: usize) -> Option<Vec<u8>> {
         let envelope = Envelope::peek(received, length)?;
         if !envelope.wants_reply {
             return Some(Vec::new());
@@ -34,7 +35,8 @@ impl Refusal {
         let mut frame = Vec::new();
         envelope.start_reply(&mut frame);
         let mut reply = Writer::open(frame);
-        reply::failure(&mut reply, &Error::new(code, self.to_string()), &[]);
+        reply::failure(&mut reply, &Error::new(code, self.to_string()), &[], None);
+        reply::topology_version(&mut reply, &frontend.host.worker);
         Some(envelope.finish_reply(reply.close(), 0, false))
     }
 }

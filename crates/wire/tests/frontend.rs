@@ -296,45 +296,110 @@ fn each_router_of_a_rolling_restart_seems_slower_than_the_last_but_only_once() {
     }
 }
 
-#[test]
-fn a_router_that_is_cut_off_holds_a_handshake_that_a_command_may_be_waiting_for() {
-    for (driver, is_held, is_closed) in [
-        ("PyMongo", false, false),
-        ("waybill-bench", false, false),
-        ("nodejs", true, false),
-        ("mongo-java-driver|sync", true, true),
-    ] {
+const DRIVERS: [&str; 4] = ["PyMongo|c", "nodejs|Mongoose", "mongo-java-driver|sync", "mongo-go-driver"];
+/// The one code that makes a driver leave a router and keep its pool.
+const NOT_TO_BE_CHOSEN: i32 = 11602;
+
+impl Rig {
+    fn ask(&mut self, command: &RawDocumentBuf) -> RawDocumentBuf {
+        assert!(self.send(message(0, command)));
+        document(&self.next_effect())
+    }
+
+    fn cut_off() -> Self {
         let mut rig = Rig::new();
         while !rig.worker.is_cut_off() {
             rig.run_for(Duration::from_millis(250));
         }
-        assert!(rig.send(message(0, &handshake(driver, &rawdoc! {}))));
-        let early = rig.run_for(Duration::from_secs(4)).pop();
-        assert_eq!(early.is_none(), is_held, "{driver}");
-        match early.unwrap_or_else(|| rig.next_effect()) {
-            Effect::Close { .. } => assert!(is_closed, "{driver}"),
-            reply => {
-                assert!(!is_closed && document(&reply).get_str("codeName").unwrap() == "HostUnreachable", "{driver}")
-            }
+        rig
+    }
+}
+
+fn labels(reply: &RawDocumentBuf) -> Vec<&str> {
+    reply.get_array("errorLabels").into_iter().flatten().flatten().filter_map(|label| label.as_str()).collect()
+}
+
+fn numbered(mut command: RawDocumentBuf) -> RawDocumentBuf {
+    let lsid = rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) };
+    command.append(bson::cstr!("lsid"), lsid);
+    command.append(bson::cstr!("txnNumber"), 1_i64);
+    command
+}
+
+fn insert() -> RawDocumentBuf {
+    rawdoc! { "insert": "c", "documents": [{}], "$db": "d" }
+}
+
+#[test]
+fn a_router_that_is_cut_off_turns_a_driver_away_and_leaves_it_its_pool() {
+    for driver in DRIVERS {
+        let (mut monitor, mut pooled) = (Rig::cut_off(), Rig::cut_off());
+        let began = monitor.now.instant;
+        let version = monitor.ask(&handshake(driver, &rawdoc! {})).get_document("topologyVersion").unwrap().to_owned();
+        assert!(monitor.now.instant - began > Duration::from_millis(200), "{driver} would go on choosing it");
+        let hello = rawdoc! { "hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 10_000, "$db": "admin" };
+        assert_eq!(monitor.ask(&hello).get_f64("ok").unwrap(), 1.0, "{driver}");
+        assert!(monitor.now.instant - began > Duration::from_secs(10), "{driver} would choose it again at once");
+
+        assert_eq!(pooled.ask(&handshake(driver, &rawdoc! { "compression": [] })).get_f64("ok").unwrap(), 1.0);
+        let refusal = pooled.ask(&numbered(insert()));
+        assert_eq!(
+            (refusal.get_i32("code").unwrap(), labels(&refusal)),
+            (NOT_TO_BE_CHOSEN, vec!["RetryableWriteError"])
+        );
+    }
+    assert_eq!(Rig::cut_off().ask(&handshake("waybill-bench", &rawdoc! {})).get_i32("code").unwrap(), 6);
+}
+
+#[test]
+fn a_router_that_is_cut_off_keeps_its_clients_for_a_while_if_no_other_is_better() {
+    let mut rig = Rig::new();
+    rig.worker.router().keep_clients(true);
+    rig.command(&handshake("PyMongo", &rawdoc! {}));
+    assert!(rig.send(message(0, &numbered(insert()))));
+    assert!((0..100).all(|_| rig.run_for(Duration::from_millis(250)).is_empty()) && rig.worker.is_cut_off());
+    assert!((0..40).any(|_| rig.run_for(Duration::from_millis(250)).len() == 1), "the write waits for ever");
+    (0..20).for_each(|_| drop(rig.run_for(Duration::from_millis(250))));
+    assert!(rig.worker.is_giving_up(), "what it knows of the others may be out of date");
+}
+
+#[test]
+fn a_router_that_is_stopping_leaves_a_driver_its_pool_and_serves_those_who_wait_for_it() {
+    let bulk = rawdoc! { "bulkWrite": 1, "ops": [{ "insert": 0, "document": {} }], "nsInfo": [{ "ns": "d.c" }], "$db": "admin" };
+    let merge = rawdoc! { "aggregate": "c", "pipeline": [{ "$merge": "e" }], "cursor": {}, "$db": "d" };
+    let resent = vec!["SystemOverloadedError", "RetryableError"];
+    for driver in DRIVERS {
+        let service = Service::default();
+        let mut rig = Rig::of(&service);
+        service.leave(Leaving::Closed);
+        rig.ask(&handshake(driver, &rawdoc! { "compression": [] }));
+        for (command, expected) in [
+            (numbered(insert()), vec!["RetryableWriteError"]),
+            (insert(), resent.clone()),
+            (merge.clone(), resent.clone()),
+            (bulk.clone(), vec!["SystemOverloadedError"]),
+        ] {
+            let refusal = rig.ask(&command);
+            assert_eq!(
+                (refusal.get_i32("code").unwrap(), labels(&refusal)),
+                (NOT_TO_BE_CHOSEN, expected),
+                "{command:?}"
+            );
         }
     }
 }
 
 #[test]
-fn only_nodes_driver_is_told_to_rerun_a_transaction_that_could_not_be_claimed() {
-    for driver in ["nodejs|Mongoose", "PyMongo"] {
+fn only_a_known_driver_is_told_to_rerun_a_transaction_that_could_not_be_claimed() {
+    for driver in DRIVERS.into_iter().chain(["a proxy"]) {
         let mut rig = Rig::new();
         rig.command(&handshake(driver, &rawdoc! {}));
-        let lsid = rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) };
-        let first = rawdoc! {
-            "find": "c", "lsid": lsid, "txnNumber": 1_i64, "autocommit": false, "startTransaction": true, "$db": "d",
-        };
+        let first = numbered(rawdoc! { "find": "c", "autocommit": false, "startTransaction": true, "$db": "d" });
         assert!(rig.send(message(0, &first)));
-        let label = match rig.next_effect() {
-            Effect::Close { .. } => None,
-            reply => Some(document(&reply).get_array("errorLabels").unwrap().get_str(0).unwrap().to_owned()),
-        };
-        assert_eq!(label.as_deref(), (driver != "PyMongo").then_some("TransientTransactionError"));
+        match rig.next_effect() {
+            Effect::Close { .. } => assert_eq!(driver, "a proxy"),
+            reply => assert!(driver != "a proxy" && labels(&document(&reply)) == ["TransientTransactionError"]),
+        }
     }
 }
 

@@ -63,7 +63,7 @@ impl Admin {
         }
     }
 
-    /// Nothing lists a cluster's routers, so each says for itself that it has reloaded its certificates.
+    /// Each router says for itself that it has reloaded its certificates.
     pub async fn report_reload(&self, revision: u64, address: &str, error: Option<&str>) -> Result<()> {
         let mut reload = rawdoc! { "router": address };
         error.into_iter().for_each(|error| reload.append(bson::cstr!("error"), error));

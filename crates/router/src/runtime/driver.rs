@@ -1,5 +1,6 @@
 //! The runtime's side of `Worker`'s interface. Nothing else may use it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use waybill_protocol::{Configuration, Document, GroupId, Instant, Now, RequestId, Timestamp};
@@ -76,7 +77,12 @@ impl Driver<'_> {
 
     pub(crate) fn ping(&self, oldest_snapshot: Option<Timestamp>, reads_users: bool) {
         self.links().ping(self.0.now().instant, oldest_snapshot, reads_users);
-        self.0.local().inspections.borrow_mut().review_alarms(self.0.is_cut_off());
+        let outlook = &self.0.process().outlook;
+        self.links().weigh_giving_up(self.0.now().instant, outlook.are_others_no_better.load(Relaxed));
+        if self.0.is_cut_off() {
+            outlook.was_cut_off.store(true, Relaxed);
+        }
+        self.0.local().inspections.borrow_mut().review_alarms(self.0.is_giving_up());
     }
 
     /// Whether this thread is now to tidy up for the whole process. The runtime's own part is then done.

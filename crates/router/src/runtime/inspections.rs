@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -27,6 +28,23 @@ pub struct Reach {
     pub is_cut_off: bool,
 }
 
+/// What a router's threads and its process tell each other of being cut off.
+#[derive(Default)]
+pub(crate) struct Outlook {
+    pub(super) was_cut_off: AtomicBool,
+    pub(super) are_others_no_better: AtomicBool,
+}
+
+impl Outlook {
+    pub(crate) fn take_was_cut_off(&self) -> bool {
+        self.was_cut_off.swap(false, Relaxed)
+    }
+
+    pub(crate) fn keep_clients(&self, keeps: bool) {
+        self.are_others_no_better.store(keeps, Relaxed);
+    }
+}
+
 /// The news of the cluster that one worker's tasks are waiting for.
 #[derive(Default)]
 pub(crate) struct Inspections {
@@ -37,8 +55,8 @@ pub(crate) struct Inspections {
 }
 
 impl Inspections {
-    pub(super) fn review_alarms(&mut self, is_cut_off: bool) {
-        self.cut_off_alarms.retain(|alarm| !is_cut_off && !alarm.is_canceled());
+    pub(super) fn review_alarms(&mut self, is_giving_up: bool) {
+        self.cut_off_alarms.retain(|alarm| !is_giving_up && !alarm.is_canceled());
     }
 
     pub(crate) fn handle_report(&mut self, from: NodeId, id: RequestId, report: Document) {
@@ -53,14 +71,14 @@ impl Runtime {
         self.local().links.borrow().reach()
     }
 
-    /// Fails as soon as this worker is cut off from every group, or else succeeds after `span`.
+    /// Fails as soon as this worker `is_giving_up`, or else succeeds after `span`.
     pub async fn stay_in_touch(&self, span: Duration) -> Result<()> {
         let (sender, alarm) = oneshot::channel();
-        if !span.is_zero() && !self.local().links.borrow().is_cut_off() {
+        if !span.is_zero() && !self.is_giving_up() {
             self.local().inspections.borrow_mut().cut_off_alarms.push(sender);
             self.until(self.now().instant + span, pin!(alarm)).await;
         }
-        if self.local().links.borrow().is_cut_off() { Err(cut_off().into()) } else { Ok(()) }
+        if self.is_giving_up() { Err(cut_off().into()) } else { Ok(()) }
     }
 
     async fn inspect(&self, node: NodeId, id: RequestId, directives: &Directives) -> Option<Document> {

@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::net::{Certificates, Complaints};
 use crate::{Settings, net, process};
@@ -177,7 +177,12 @@ impl Port {
     async fn greet(self: Arc<Self>, socket: TcpStream, seat: Seat) {
         _ = socket.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.exchange(socket, &seat, true).await };
-        if let Ok(Ok(stream)) = timeout(PATIENCE, TlsAcceptor::from(tls.for_http()).accept(socket)).await {
+        let handshake = async {
+            let begun = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
+            let config = tls.for_http(begun.client_hello().server_name());
+            begun.into_stream(config).await
+        };
+        if let Ok(Ok(stream)) = timeout(PATIENCE, handshake).await {
             let is_monitor = stream.get_ref().1.peer_certificates().is_some();
             self.exchange(stream, &seat, is_monitor).await;
         }

@@ -81,8 +81,10 @@ impl Certificates {
         self.loaded.read().expiry_unix_s
     }
 
-    pub(crate) fn for_http(&self) -> Arc<ServerConfig> {
-        self.loaded.read().http.clone()
+    /// A caller that asks for a member is another router, which need not know the public certificate's names or its authority.
+    pub(crate) fn for_http(&self, server_name: Option<&str>) -> Arc<ServerConfig> {
+        let loaded = self.loaded.read();
+        if server_name == Some(MEMBER_NAME) { &loaded.answering } else { &loaded.http }.clone()
     }
 
     pub(crate) fn serve_driver(&self) -> io::Result<Box<Session>> {
@@ -90,8 +92,11 @@ impl Certificates {
     }
 
     pub(super) fn call(&self) -> io::Result<Box<Session>> {
-        let config = self.loaded.read().calling.clone();
-        Ok(Session::new(ClientConnection::new(config, member_name()).map_err(invalid)?.into(), false))
+        Ok(Session::new(self.call_member()?.into(), false))
+    }
+
+    pub(crate) fn call_member(&self) -> io::Result<ClientConnection> {
+        ClientConnection::new(self.loaded.read().calling.clone(), member_name()).map_err(invalid)
     }
 
     pub(super) fn answer(&self) -> io::Result<Box<Session>> {

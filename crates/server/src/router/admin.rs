@@ -26,7 +26,7 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(200);
 pub struct RouterStatus {
     pub connections: i64,
     pub open_transactions: u64,
-    /// It reaches no primary, nor a majority of any group's members, and is sending drivers away.
+    /// It reaches no primary, nor a majority of any group's members.
     #[serde(default)]
     pub cut_off: bool,
     /// It refuses every command, since it lacks `auth` and its cluster has logins.

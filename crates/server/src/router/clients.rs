@@ -309,7 +309,7 @@ impl Client {
                 (rest, self.skipped_bytes) = (&rest[skipped..], self.skipped_bytes - skipped);
                 let Some(length) = frame_length(rest).map_err(net::invalid)? else { break };
                 if let Some(refusal) = self.turned_away.or_else(|| frontend.refusal(id, length)) {
-                    let Some(reply) = refusal.reply_to(rest, length) else { break };
+                    let Some(reply) = refusal.reply_to(frontend, rest, length) else { break };
                     refusals.extend(reply);
                     self.skipped_bytes = length;
                 } else if let Some(frame) = rest.split_off(..length) {

@@ -17,7 +17,7 @@ const CLOSING: Duration = Duration::from_secs(2);
 /// They pile up meanwhile, so that ends as soon as nothing else is under way.
 const CLOSING_QUIET: Duration = Duration::from_millis(5);
 /// Time to refuse those commands. A transaction's first must claim its number before it can be told to run again.
-const REFUSING: Duration = Duration::from_secs(1);
+const REFUSING: Duration = Duration::from_secs(2);
 const COUNT_WAIT: Duration = Duration::from_millis(200);
 const DEREGISTER_WAIT: Duration = Duration::from_millis(500);
 
@@ -48,7 +48,8 @@ impl Drain {
         }
 
         self.service.leave(Leaving::Closed);
-        self.await_quiet(Instant::now() + REFUSING.min(limit), 2 * CHECK_EVERY, || false);
+        // The process's end clears drivers' pools, so whoever is still queued for a connection must have come first, though its program stalls.
+        self.await_quiet(Instant::now() + REFUSING.min(limit), QUIET, || false);
     }
 
     /// How many routers have stopped just before this one, or none if the catalog is silent.

@@ -14,6 +14,7 @@ mod drain;
 mod event_loop;
 mod gate;
 mod history;
+mod peers;
 mod scratch;
 mod shared_links;
 mod slow_log;
@@ -190,6 +191,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         worker: worker.clone(),
     }
     .start()?;
+    peers::Peers::start(config, router.clone(), worker.clone(), client_tls)?;
     let history = History::start(worker.clone(), traffic.clone())?;
     let logins = settings.auth.then(console::Logins::new).transpose()?;
     let console = Console {

@@ -65,7 +65,7 @@ impl<'w> ClaimRound<'w> {
                 worker.sleep(backoff.pause()).await;
             }
             let patience = worker.config().election_wait;
-            if worker.is_cut_off() {
+            if worker.is_giving_up() {
                 return Err(cut_off());
             } else if worker.now().instant - began >= patience {
                 let message = format!("too few of the groups that rule on its ID have answered in {patience:?}");

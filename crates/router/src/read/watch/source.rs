@@ -144,7 +144,7 @@ impl EventSource {
         }
         let (worker, before) = (&operation.worker, self.next.clone());
         // Its driver must soon be told to resume elsewhere.
-        let until = if worker.is_cut_off() { worker.now().instant } else { until };
+        let until = if worker.is_giving_up() { worker.now().instant } else { until };
         if self.has_read && worker.now().instant >= until {
             return Ok(false);
         }

@@ -24,7 +24,7 @@ const BACKLOG_SPACING: Duration = Duration::from_micros(600);
 const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
 /// A request that nobody waits for may be all that frees a transaction's locks before they lapse by themselves.
 const DETACHED_WAIT: Duration = Duration::from_secs(60);
-/// Requests fail this long after the router is cut off. By then drivers have heard, and retry them elsewhere.
+/// Requests fail this long after a router that is cut off begins to give up, and drivers retry them elsewhere.
 const CUT_OFF_WAIT: Duration = Duration::from_millis(400);
 
 impl Links {
@@ -46,7 +46,7 @@ impl Links {
             let patience = if is_detached { self.election_wait.max(DETACHED_WAIT) } else { self.election_wait };
             let has_lasted =
                 |since: Option<Instant>, span| since.is_some_and(|it| now - it.max(flight.started) >= span);
-            if has_lasted(troubled_since, patience) || !is_detached && has_lasted(self.cut_off_since, CUT_OFF_WAIT) {
+            if has_lasted(troubled_since, patience) || !is_detached && has_lasted(self.giving_up_since, CUT_OFF_WAIT) {
                 expired.push((id, flight.group));
                 continue;
             }
