@@ -9,6 +9,7 @@ use waybill_document::{field, trusted};
 use crate::call::Call;
 use crate::commands::Command;
 use crate::frontend::Service;
+use crate::labels::Purpose;
 
 impl Service {
     /// Zero is for none.
@@ -30,6 +31,8 @@ impl Call<'_> {
         let writes = |stage| ["$out", "$merge"].iter().any(|name| field(stage, name).is_some());
         match command.name {
             "find" | "count" | "distinct" => true,
+            // A stream waits for every group as it resumes, and its driver resumes only once.
+            "aggregate" if Purpose::of(self.connection, self.message) == Purpose::Stream => false,
             "aggregate" => !last_stage().and_then(|stage| stage.as_document()).is_some_and(writes),
             _ => false,
         }

@@ -244,9 +244,12 @@ impl ChangeStream {
                     self.source.events.pop_front();
                     return Ok(true);
                 }
-                match Box::pin(self.looked_up.fetch(operation, &self.source.events, is_dropped)).await {
-                    Err(cause) if is_transient(cause.code) => return Ok(false),
-                    fetched => fetched?,
+                let fetch = self.looked_up.fetch(operation, &self.source.events, is_dropped);
+                // While a group is away the batch ends here, and the next tries again.
+                match Box::pin(operation.worker.unless_stranded(fetch)).await {
+                    None => return Ok(false),
+                    Some(Err(cause)) if is_transient(cause.code) => return Ok(false),
+                    Some(fetched) => fetched?,
                 }
                 found_bytes = self.looked_up.bytes_of(&next.position);
             }
