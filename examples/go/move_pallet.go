@@ -55,26 +55,30 @@ func main() {
 
 	session := must(client.StartSession())
 	defer session.EndSession(ctx)
-	moveWithID := func(ctx context.Context) (any, error) {
+	moveWithID := func(ctx context.Context) (transactionID, error) {
 		id := transactionID{session: session.ID()}
 		err := move(context.WithValue(ctx, idKey{}, &id), db)
 		// An application that must learn the outcome after a crash saves the ID here, before the commit is sent.
 		return id, err
 	}
-	moved := must(session.WithTransaction(ctx, moveWithID)).(transactionID)
+	var moved transactionID
+	must(session.WithTransaction(ctx, func(inTransaction context.Context) (any, error) {
+		// When routers die together, the driver can run this again although the last run has committed.
+		if moved.number != 0 {
+			if last, err := status(ctx, client, moved); err != nil || last == "committed" {
+				return nil, err
+			}
+		}
+		var err error
+		moved, err = moveWithID(inTransaction)
+		return nil, err
+	}))
 	check(session.StartTransaction())
-	givenUp := must(moveWithID(mongo.NewSessionContext(ctx, session))).(transactionID)
+	givenUp := must(moveWithID(mongo.NewSessionContext(ctx, session)))
 	check(session.AbortTransaction(ctx))
 
-	// Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
 	for _, id := range []transactionID{moved, givenUp} {
-		question := bson.D{
-			{Key: "transactionStatus", Value: 1},
-			{Key: "sessionId", Value: id.session},
-			{Key: "transactionNumber", Value: id.number},
-		}
-		answer := must(client.Database("admin").RunCommand(ctx, question).Raw())
-		fmt.Println("status:", answer.Lookup("status").StringValue())
+		fmt.Println("status:", must(status(ctx, client, id)))
 	}
 
 	var stocks []stock
@@ -83,6 +87,18 @@ func main() {
 	for _, it := range stocks {
 		fmt.Printf("%s: %d crates\n", it.Warehouse, it.Crates)
 	}
+}
+
+// Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
+func status(ctx context.Context, client *mongo.Client, id transactionID) (string, error) {
+	question := bson.D{
+		{Key: "transactionStatus", Value: 1},
+		{Key: "sessionId", Value: id.session},
+		{Key: "transactionNumber", Value: id.number},
+	}
+	var answer struct{ Status string }
+	err := client.Database("admin").RunCommand(ctx, question).Decode(&answer)
+	return answer.Status, err
 }
 
 func setUp(ctx context.Context, db *mongo.Database) {
