@@ -144,10 +144,6 @@ impl CollectionEntry {
             self.check_may_refuse_duplicates(&spec)?;
         }
         let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));
-        if self.loses_key_index(&next)? {
-            let message = "Can't hide the only compatible index for this collection's shard key";
-            return Err(Error::new(Code::InvalidOptions, message));
-        }
         Ok((next, Some(before)))
     }
 }

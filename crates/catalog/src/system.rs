@@ -80,6 +80,7 @@ impl SystemCollection {
             (Self::Collections, CollectionId::COLLECTIONS),
             (Self::Nothing, CollectionId::NOTHING),
             (Self::Drops, CollectionId::DROPS),
+            (Self::Fences, CollectionId::FENCES),
             (Self::Outcomes, CollectionId::OUTCOMES),
             (Self::LossWatermarks, CollectionId::LOSS_WATERMARKS),
         ] {

@@ -56,6 +56,7 @@ impl CollectionId {
     pub const GROUPS: Self = Self(1);
     pub const COLLECTIONS: Self = Self(2);
     pub const DROPS: Self = Self(12);
+    pub const FENCES: Self = Self(4);
     pub const OUTCOMES: Self = Self(11);
     pub const LOSS_WATERMARKS: Self = Self(14);
     /// Users' collections have ids above this.

@@ -75,6 +75,8 @@ impl VersionGate {
     pub const READ_ONLY_COLLECTIONS: Self = Self(33);
     /// The catalog lists the routers that have run lately.
     pub const ROUTER_ROSTER: Self = Self(33);
+    /// The catalog's outcome log names the fences that have changed, for a standby to follow.
+    pub const LOGGED_FENCES: Self = Self(33);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

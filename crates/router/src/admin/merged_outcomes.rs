@@ -51,6 +51,13 @@ struct LogMark {
     term: Term,
 }
 
+/// What a listing at a snapshot does with the transactions that are prepared.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Prepared {
+    Listed,
+    LeftOut,
+}
+
 impl MergedListing {
     pub(super) const FOR_BACKUP: Self = Self { stage: ListingStage::Begin, marks: None };
     /// It begins no outcome log.
@@ -81,7 +88,9 @@ impl AdminCommand<'_> {
         &self,
         listing: &mut MergedListing,
         time: Option<Timestamp>,
+        prepared: Prepared,
     ) -> Result<Vec<Outcomes>, Cause> {
+        let with_prepared = time.is_some() && prepared == Prepared::Listed;
         let (groups, mut prepared) =
             (Vec::from_iter(self.operation.worker.load_groups().await?.iter().map(|it| it.id)), Vec::new());
         if let ListingStage::Begin = listing.stage {
@@ -90,7 +99,7 @@ impl AdminCommand<'_> {
             for (group, answer) in self.read_logs(all, time).await? {
                 let (mark, changes) = answer.ok_or_else(unexpected_reply)?;
                 marks.insert(group, mark);
-                prepared.extend(changes.prepared.into_iter().filter(|_| time.is_some()).map(PackedOutcomes::only));
+                prepared.extend(changes.prepared.into_iter().filter(|_| with_prepared).map(PackedOutcomes::only));
             }
             *listing = MergedListing { stage: ListingStage::FIRST_GROUPS, marks: time.is_none().then_some(marks) };
         }
@@ -107,7 +116,7 @@ impl AdminCommand<'_> {
             },
             ListingStage::Changes(left) => {
                 let left = left.clone().unwrap_or(groups);
-                self.read_changes(&mut listing.marks, left, time).await?
+                self.read_changes(&mut listing.marks, left, time, with_prepared).await?
             }
             ListingStage::Begin | ListingStage::Ended => (Vec::new(), ListingStage::Ended),
         };
@@ -149,6 +158,7 @@ impl AdminCommand<'_> {
         marks: &mut Option<BTreeMap<GroupId, LogMark>>,
         left: Vec<GroupId>,
         time: Option<Timestamp>,
+        with_prepared: bool,
     ) -> Result<(Vec<Outcomes>, ListingStage), Cause> {
         /// Each gives up to 500 blocks.
         const GROUPS_AT_ONCE: usize = 64;
@@ -167,7 +177,7 @@ impl AdminCommand<'_> {
             reached.insert(group, mark);
             unfinished.extend(changes.has_more.then_some(group));
             packs.extend(changes.packs);
-            packs.extend(changes.prepared.into_iter().filter(|_| time.is_some()).map(PackedOutcomes::only));
+            packs.extend(changes.prepared.into_iter().filter(|_| with_prepared).map(PackedOutcomes::only));
         }
         *marks = Some(reached);
         let next = match (left.is_empty(), unfinished.is_empty()) {

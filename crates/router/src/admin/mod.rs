@@ -20,6 +20,7 @@ mod roster;
 mod slices;
 mod snapshot;
 mod standby;
+mod standby_listings;
 mod standby_outcomes;
 mod survey;
 

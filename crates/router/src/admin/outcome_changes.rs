@@ -49,6 +49,8 @@ pub struct OutcomesPage {
     pub prepared: Vec<Document>,
     /// The restored outcomes and the loss watermarks. One that has been deleted is `{_id, gone: true}`.
     pub documents: Vec<Document>,
+    /// The catalog's fences that have changed, which only a standby keeps. A listing of all outcomes has none.
+    pub fences: Vec<Document>,
     /// Absent if the group has been removed.
     pub bookmark: Option<Bytes>,
     pub has_more: bool,
@@ -157,6 +159,7 @@ impl AdminCommand<'_> {
                 let prepared = changes.prepared.into_iter().filter(|_| time.is_some());
                 page.prepared = prepared.map(|id| describe_session(&[Outcomes::only(id)], false)).collect();
                 page.documents = self.worker().describe_changed(&changes.documents, time).await?;
+                page.fences = self.worker().describe_changed_fences(&changes.documents).await?;
                 page.has_more = changes.has_more || since.is_none();
                 let again = Bookmark { row: changes.next, whole: Some(WholeListing::Again) };
                 page.relisting = (since.is_none() && time.is_none()).then(|| encode(&again).into());

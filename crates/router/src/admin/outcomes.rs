@@ -9,7 +9,7 @@ use waybill_protocol::{
     Document, GroupId, Outcomes, ReadTime, Timestamp, TransactionId, VersionGate, decode, encode, request,
 };
 
-use super::merged_outcomes::MergedListing;
+use super::merged_outcomes::{MergedListing, Prepared};
 use super::{Admin, AdminCommand};
 use crate::error::{Cause, Result};
 use crate::operation::perform;
@@ -53,6 +53,15 @@ impl Place {
 impl AdminCommand<'_> {
     /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
     pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<ListedOutcomes> {
+        self.list_outcomes_with(Prepared::Listed, resume).await
+    }
+
+    /// For a reader that has just asked each group what is prepared at the snapshot, and keeps those apart.
+    pub async fn list_unprepared_outcomes(&mut self, resume: Option<Bytes>) -> Result<ListedOutcomes> {
+        self.list_outcomes_with(Prepared::LeftOut, resume).await
+    }
+
+    async fn list_outcomes_with(&mut self, prepared: Prepared, resume: Option<Bytes>) -> Result<ListedOutcomes> {
         perform!(self.operation, async {
             let (time, admin, mut sequel) = (self.snapshot_time().ok(), self.worker(), None);
             let place = self.place_from(resume, MergedListing::FOR_BACKUP).await?;
@@ -65,7 +74,8 @@ impl AdminCommand<'_> {
                     (describe_sessions(&blocks, time.is_none()), next)
                 }
                 Place::Merged(mut listing) if time.is_some() => {
-                    let mut documents = describe_sessions(&self.list_merged(&mut listing, time).await?, false);
+                    let mut documents =
+                        describe_sessions(&self.list_merged(&mut listing, time, prepared).await?, false);
                     if listing.has_ended() {
                         // A restore takes the certain documents that begin a backup to be of one release. Inherited ones may not be.
                         documents.extend(admin.describe_naming().await?);
@@ -73,7 +83,7 @@ impl AdminCommand<'_> {
                     (documents, Some(if listing.has_ended() { Place::Lost(None) } else { Place::Merged(listing) }))
                 }
                 Place::Merged(mut listing) => {
-                    let committed = self.list_merged(&mut listing, None).await?;
+                    let committed = self.list_merged(&mut listing, None, Prepared::LeftOut).await?;
                     let whole = admin.surely_whole(&committed).await?;
                     if !have_same_commits(&whole, &committed) {
                         listing.forget_marks();
@@ -219,7 +229,8 @@ impl AdminCommand<'_> {
                     (describe_sessions(&blocks, true), next.or(Some(Place::Inherited(String::new()))))
                 }
                 Place::Merged(mut listing) => {
-                    let listed = describe_sessions(&self.list_merged(&mut listing, None).await?, true);
+                    let listed =
+                        describe_sessions(&self.list_merged(&mut listing, None, Prepared::LeftOut).await?, true);
                     (
                         listed,
                         Some(if listing.has_ended() {

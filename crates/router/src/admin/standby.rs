@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bson::{DateTime, RawDocumentBuf, cstr, rawdoc};
+use bson::{DateTime, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::{Collections, Settings};
 use waybill_document::{Code, trusted};
@@ -111,8 +111,7 @@ impl Admin {
         };
         let consistent =
             checkpoint.and_then(|it| Some((it.get_timestamp("time").ok()?, it.get_datetime("date").ok()?)));
-        let reached = checkpoint.filter(|_| mode.is_standby()).and_then(|it| it.get_datetime("reached").ok());
-        let lag = reached.map(|date| self.date().saturating_duration_since(date));
+        let lag = if mode.is_standby() { lag_at(self.date(), checkpoint, record(SOURCE)) } else { None };
         let source = record(SOURCE).and_then(|it| it.get_str("hosts").ok()).map(str::to_owned);
         let emptied_after = record(&emptying).and_then(|it| it.get_timestamp("after").ok());
         Ok(StandbyStatus { mode, state, consistent, lag, source, emptied_after })
@@ -275,6 +274,19 @@ impl AdminCommand<'_> {
             Ok(())
         })
     }
+}
+
+/// A standby with no checkpoint lacks all that its source has done since it began to follow. A checkpoint's `reached` is by the standby's
+/// clock, so that the source's does not matter. If that was fast at the time, the source's `date` serves.
+fn lag_at(now: DateTime, checkpoint: Option<&RawDocument>, source: Option<&RawDocument>) -> Option<Duration> {
+    let since = match checkpoint {
+        Some(checkpoint) => match (checkpoint.get_datetime("reached").ok()?, checkpoint.get_datetime("date").ok()?) {
+            (reached, date) if reached > now => reached.min(date),
+            (reached, _) => reached,
+        },
+        None => DateTime::from_millis(1000 * i64::from(source?.get_timestamp("began").ok()?.time)),
+    };
+    Some(now.saturating_duration_since(since))
 }
 
 /// It fails with `DuplicateKey` if the document is there and does not match.

@@ -9,7 +9,9 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, RawBsonRef, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, SessionId, TransactionId, decode, encode, request};
+use waybill_protocol::{
+    Document, GroupId, ModeKind, Outcomes, SessionId, TransactionId, Writer, decode, encode, request,
+};
 
 use super::Coordinator;
 use crate::error::{Cause, unexpected_reply};
@@ -57,6 +59,15 @@ impl Fences<'_> {
             false => rawdoc! { "$bit": { "numbers": { "or": bit } } },
         };
         self.0.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+    }
+
+    /// Follows `add`. A standby drains its source only after the stop, and so gets every fence from before that, but maybe no later one.
+    pub(super) async fn check_travels(self, id: TransactionId) -> Result<(), Cause> {
+        let mode = self.0.cluster_mode().await?;
+        if mode.kind == ModeKind::Stopped && !self.has_own(id, Bit::Proven).await? {
+            mode.admit(Writer::Client)?;
+        }
+        Ok(())
     }
 
     /// It fences nothing.
@@ -153,6 +164,13 @@ impl Coordinator {
         }
         Ok(())
     }
+}
+
+/// The IDs that one of the catalog's documents keeps from ever committing.
+pub(crate) fn fenced_in(fences: &Document) -> Result<Outcomes, Cause> {
+    let bits = |bit: Bit| trusted(fences).get_i64(bit.field()).unwrap_or(0);
+    let (first, fenced) = (first_id_in(fences)?, bits(Bit::Fenced) & !bits(Bit::Written));
+    Ok(Outcomes { bits: fenced.to_le_bytes().to_vec().into(), ..Outcomes::only(first) })
 }
 
 fn first_id_in(fences: &Document) -> Result<TransactionId, Cause> {

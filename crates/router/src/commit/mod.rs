@@ -22,6 +22,7 @@ use waybill_protocol::{Attempt, GroupId};
 pub(crate) use self::abort::Abort;
 use self::claims::KnownClaimPlacement;
 pub(crate) use self::claims::{aborted, defeat};
+pub(crate) use self::fences::fenced_in;
 use self::freshness_probe::EarlyProbes;
 pub(crate) use self::freshness_probe::FreshnessState;
 pub use self::hold::HoldPoint;

@@ -119,6 +119,7 @@ impl Coordinator {
             self.recovery().check_outcome_known(id).await?;
         }
         if shown == Shown::Nothing {
+            Fences(&self.with_reserve()).check_travels(id).await?;
             Fences(&self.with_reserve()).set(id, Bit::Proven).await?;
         }
         Ok(shown != Shown::Commit)

@@ -75,6 +75,10 @@ impl DdlCommand<'_> {
                     continue;
                 }
                 let (next, index_before) = route.entry().modify(&change)?;
+                if index_before.is_some() && worker.strands_shard_key(route.entry(), &next)? {
+                    let message = "Can't hide the only compatible index for this collection's shard key";
+                    return Err(Cause::new(Code::InvalidOptions, message));
+                }
                 if let Some((before, (_, changes))) = index_before.as_ref().zip(change.index.as_ref()) {
                     let mut asked = trusted(changes).to_owned();
                     asked.append(bson::cstr!("name"), trusted(before).get_str("name")?);

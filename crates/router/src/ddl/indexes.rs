@@ -101,13 +101,15 @@ impl Ddl {
         }
     }
 
+    /// Whether a client's change would leave the shard key without its index. A tool's source had one: a restore replaces the index that
+    /// sharding has made by the backup's own, and a standby may still be building the replacement.
+    pub(super) fn strands_shard_key(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
+        Ok(!self.is_tool() && entry.loses_key_index(next)?)
+    }
+
     async fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
         let chosen = entry.choose_indexes(which)?;
-        // A restore replaces the index that sharding has made by the backup's own.
-        if !self.is_tool()
-            && entry.loses_key_index(&entry.without_indexes(&chosen))?
-            && !self.are_broken(entry, &chosen).await?
-        {
+        if self.strands_shard_key(entry, &entry.without_indexes(&chosen))? && !self.are_broken(entry, &chosen).await? {
             let message = "Cannot drop the only compatible index for this collection's shard key";
             return Err(Cause::new(Code::CannotDropShardKeyIndex, message));
         }
@@ -177,8 +179,9 @@ impl Ddl {
         let is_wanted = |index| wanted.contains(index);
         // Another command's build could fail after this one had succeeded, so it ends first.
         if let Some(other) = entry.builds().iter().find(|build| build.iter().any(is_wanted)) {
-            return match self.finish_build(entry, other).await? {
-                Err(cause) if other.iter().all(is_wanted) => Err(cause),
+            return match self.finish_or_leave_build(entry, other).await? {
+                Some(Err(cause)) if other.iter().all(is_wanted) => Err(cause),
+                None if wanted.iter().all(|index| other.contains(index)) => Ok(Some(0)),
                 _ => Ok(None),
             };
         }
@@ -191,7 +194,8 @@ impl Ddl {
         self.see_build_through(&next, &build).await.map(|()| Some(build.len()))
     }
 
-    /// A standby's follower would fall behind by the whole build. It waits only for a unique index, which a write after a promotion could spoil.
+    /// A standby's follower would fall behind by the whole build, so it keeps track of that itself. It waits for a unique index, whose
+    /// build its batches could spoil.
     fn may_leave_building(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<bool, Cause> {
         let mut may = matches!(self.writer(), Some(Writer::Follower(_)));
         for index in entry.secondary_indexes().iter().filter(|index| build.contains(&index.id)) {
@@ -200,19 +204,26 @@ impl Ddl {
         Ok(may)
     }
 
+    /// As `finish_build`, or nothing if it has been left to go on by itself.
+    async fn finish_or_leave_build(
+        &self,
+        entry: &CollectionEntry,
+        build: &[IndexId],
+    ) -> Result<Option<Result<(), Cause>>, Cause> {
+        let built = pin!(self.finish_build(entry, build));
+        if !self.may_leave_building(entry, build)? {
+            return built.await.map(Some);
+        }
+        let outcome = self.until(self.now().instant + FOLLOWERS_PATIENCE, built).await;
+        if outcome.is_none() {
+            self.resume_index_builds(entry);
+        }
+        outcome.transpose()
+    }
+
     /// The answer for a command whose build this entry has begun.
     pub(super) async fn see_build_through(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<(), Cause> {
-        let outcome = match self.may_leave_building(entry, build)? {
-            false => self.finish_build(entry, build).await,
-            true => {
-                let built = pin!(self.finish_build(entry, build));
-                self.until(self.now().instant + FOLLOWERS_PATIENCE, built).await.unwrap_or_else(|| {
-                    self.resume_index_builds(entry);
-                    Ok(Ok(()))
-                })
-            }
-        };
-        let outcome = outcome.map_err(unfinished)?;
+        let outcome = self.finish_or_leave_build(entry, build).await.map_err(unfinished)?.unwrap_or(Ok(()));
         let is_aborted = outcome.as_ref().is_err_and(|cause| cause.code == Code::IndexBuildAborted);
         if is_aborted && self.may_have_heir(entry, build).await.map_err(unfinished)? {
             let message = "its collection has been replaced, perhaps by one that has inherited its indexes";

@@ -9,6 +9,7 @@
 //! The catalog keeps the documents of those listings as they are. Each `_id` says what it is, and ends in a digest:
 //!
 //! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
+//!   If it is `fenced`, they have not committed: a standby's source had promised that they never would.
 //!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.
@@ -68,6 +69,8 @@ pub(crate) struct Naming {
 enum Finding {
     #[default]
     Absent,
+    /// It must never commit.
+    Fenced,
     Possible,
     /// Certain, but an early release did not say whether it was a transaction's number or a retryable write's.
     OfEitherKind,
@@ -82,6 +85,7 @@ impl Finding {
         let tells_kinds = blocks.any(|block| block.get_binary("written").is_ok());
         Ok(match listing.get_str("erasedBy") {
             Ok(backup) => Self::Erased(backup.to_owned()),
+            Err(_) if listing.get_bool("fenced").unwrap_or(false) => Self::Fenced,
             Err(_) if !listing.get_bool("certain")? => Self::Possible,
             Err(_) if tells_kinds => Self::Certain,
             Err(_) => Self::OfEitherKind,
@@ -122,15 +126,18 @@ impl Replays {
         inquiry: &Inquiry,
     ) -> Result<Option<Finding>, Cause> {
         let Some(user) = inquiry.user.as_deref().filter(|_| !found.is_empty()) else { return Ok(None) };
-        let mut tags = Vec::new();
-        for document in self.outcomes_under(&user_prefix(user)).await? {
-            tags.push(trusted(&document).get_i64("tag")? as u64);
-        }
+        let tags = self.tags_of(user).await?;
         let prefixes =
             Vec::from_iter(Naming::all_for(Some(user), &self.namings().await?).into_iter().map(|it| it.prefix));
         let is_own =
             |session: &SessionId| tags.contains(&session.tag()) || prefixes.iter().any(|it| session.0.starts_with(it));
         Ok(found.iter().filter(|(session, _)| is_own(session)).map(|(_, finding)| finding).max().cloned())
+    }
+
+    /// In the clusters whose outcomes are here.
+    async fn tags_of(&self, user: &UserName) -> Result<Vec<u64>, Cause> {
+        let documents = self.outcomes_under(&user_prefix(user)).await?;
+        documents.iter().map(|it| Ok(trusted(it).get_i64("tag")?.cast_unsigned())).collect()
     }
 
     async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
@@ -150,8 +157,8 @@ impl Replays {
                  that had been lost by then, or wrote to collections of that backup which were not restored",
             ),
             None => refuse("in the backup that was restored here, its session may be another user's"),
-            Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),
-            Some(Finding::Absent) => match self.unknown_markers().await?[..] {
+            Some(Finding::Absent | Finding::Fenced) if inquiry.ran_here => Ok(Status::Aborted),
+            Some(Finding::Absent | Finding::Fenced) => match self.unknown_markers().await?[..] {
                 [] => Ok(Status::Aborted),
                 [ref only] if trusted(only).get_str("_id")? == UNKNOWN_LEDGER => refuse(
                     "it may have committed in a removed group, whose records were given up by vouching for the catalog. \
@@ -174,6 +181,10 @@ impl Replays {
         let &Inquiry { given, sought, .. } = inquiry;
         let mut found = BTreeMap::<_, Finding>::new();
         let note = |block: Outcomes, finding: &Finding| {
+            // Anyone may ask about an ID, so a fence does not show whose the session is.
+            if *finding == Finding::Fenced {
+                return;
+            }
             let best = found.entry(block.session).or_default();
             let counts = sought == Sought::TransactionOrWrite || !block.is_only_written(given.number);
             if block.contains(given.number) && counts && *finding > *best {
@@ -195,18 +206,30 @@ impl Replays {
         Ok(())
     }
 
-    /// Fails if any of them had committed, or was committing, this number or a higher one.
+    /// Fails if any of them had committed, or was committing, this number or a higher one; or if this very ID was fenced.
     pub(crate) async fn check_unreached(&self, given: TransactionId, user: Option<&UserName>) -> Result<(), Cause> {
-        let (mut highest, mut gravest) = (None, Finding::Absent);
+        let (mut highest, mut gravest, mut fenced) = (None, Finding::Absent, Vec::new());
         let note = |block: Outcomes, finding: &Finding| {
+            if *finding == Finding::Fenced {
+                return fenced.extend(block.contains(given.number).then_some(block.session));
+            }
             highest = highest.max(block.highest());
             if block.contains(given.number) && *finding > gravest {
                 gravest = finding.clone();
             }
         };
         self.visit_namesakes(given, user, note).await?;
+        // One user's question stops no other's transaction.
+        if let Some(user) = user.filter(|_| !fenced.is_empty()) {
+            let tags = self.tags_of(user).await?;
+            fenced.retain(|it| tags.contains(&it.tag()) || [given.session, it.anyones()].contains(it));
+        }
         match gravest {
             Finding::Erased(backup) => Err(erased_by(&backup)),
+            _ if !fenced.is_empty() => Err(Cause::new(
+                Code::TransactionTooOld,
+                "the status of its number has been asked for, in the cluster that this one has taken over from",
+            )),
             _ if highest < Some(given.number) => Ok(()),
             _ => {
                 let message =

@@ -9,7 +9,7 @@ use bson::raw::{CStr, CString};
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Route, SystemCollection};
-use waybill_document::{Code, KeyPattern, Version, compare, encode_id, field, trusted};
+use waybill_document::{Code, KeyPattern, Version, compare, encode_id, field, is_well_formed, trusted};
 use waybill_protocol::{
     Change, Document, GroupId, Query, Replicated, Statement, StatementResult, Writer, Yield, document_key,
 };
@@ -44,10 +44,12 @@ impl Operation {
             while !unsent.is_empty() {
                 let lacking = || Cause::new(Code::StandbyDiverged, format!("the standby lacks {namespace}"));
                 let route = self.route_to_write(namespace, false).await?.ok_or_else(lacking)?;
-                if let Some(first) = unsent.front_mut().filter(|first| first.is_unplaced(&route))
-                    && Fault::unless_moved(Box::pin(self.supply_key(&route, first)).await)?.is_none()
-                {
-                    continue;
+                if let Some(first) = unsent.front_mut().filter(|first| first.is_unplaced(&route)) {
+                    match Fault::unless_moved(Box::pin(self.supply_key(&route, first)).await)? {
+                        None => continue,
+                        Some(None) => {}
+                        Some(Some(arrival)) => unsent.insert(1, arrival),
+                    }
                 }
                 let (round, sent) = self.next_round(Writer::Follower(follower), &route, &mut unsent).await?;
                 let mut stale = Vec::new();
@@ -64,8 +66,13 @@ impl Operation {
         })
     }
 
-    /// For a change that `is_unplaced`, once all earlier ones have run. It fails if the change would move its document.
-    async fn supply_key(&mut self, route: &Arc<Route>, change: &mut SourceChange) -> Result<(), Fault> {
+    /// For a change that `is_unplaced`, once all earlier ones have run. One that gives its document another key becomes a delete, and
+    /// this gives the insert that must follow.
+    async fn supply_key(
+        &mut self,
+        route: &Arc<Route>,
+        change: &mut SourceChange,
+    ) -> Result<Option<SourceChange>, Fault> {
         let pattern = route.shard_key().ok_or_else(|| lacks_key(route))?;
         let id_of = |document: &Document| encode_id(field(trusted(document), "_id")?).ok();
         let id = field(trusted(&change.key), "_id").ok_or_else(|| lacks_key(route))?;
@@ -86,20 +93,27 @@ impl Operation {
             found = found.or(Some(document).filter(is_meant));
         }
         let before = found.ok_or_else(|| lacks_key(route))?;
-        let stays = |after: &RawDocument| pattern.has_identical_shard_keys(trusted(&before), after);
-        let stays = match &change.kind {
-            SourceChangeKind::Delete => true,
-            SourceChangeKind::Insert(after) | SourceChangeKind::Replace(after) => stays(trusted(after)),
+        let after = match &change.kind {
+            SourceChangeKind::Delete => None,
+            SourceChangeKind::Insert(after) | SourceChangeKind::Replace(after) => Some(after.clone()),
             SourceChangeKind::Update(description) => {
                 let mut after = Version::of(trusted(&before));
-                after.update(trusted(description)).is_ok() && stays(&after.document)
+                after.update(trusted(description))?;
+                if after.is_in_doubt || !is_well_formed(after.document.as_bytes()) {
+                    let message =
+                        format!("a change to {} does not fit the standby's document", route.entry().namespace);
+                    return Err(Cause::new(Code::StandbyDiverged, message).into());
+                }
+                Some(shared(after.document))
             }
         };
-        if !stays {
-            return Err(lacks_key(route).into());
-        }
-        change.key = shared(document_key(Some(pattern.as_document().as_bytes()), &before));
-        Ok(())
+        let key_of = |document: &Document| shared(document_key(Some(pattern.as_document().as_bytes()), document));
+        change.key = key_of(&before);
+        let moved = after.filter(|after| !pattern.has_identical_shard_keys(trusted(&before), trusted(after)));
+        Ok(moved.map(|after| {
+            change.kind = SourceChangeKind::Delete;
+            SourceChange { key: key_of(&after), kind: SourceChangeKind::Insert(after) }
+        }))
     }
 
     /// Takes changes until some group's request is full, or one has to be looked up.

@@ -156,11 +156,7 @@ impl Admin {
                 let lag = prometheus_client::metrics::gauge::ConstGauge::new(
                     self.console.history.standby_lag().unwrap_or_default().as_secs_f64(),
                 );
-                page.add(
-                    "standby_lag_seconds",
-                    "How far a standby is behind its source; 0 if this is none, or has no copy yet",
-                    lag,
-                );
+                page.add("standby_lag_seconds", "How far a standby is behind its source; 0 if this is none", lag);
                 page.into_response()
             }
             ("GET", "/health" | "/healthz") if self.workers.started().iter().all(|worker| reach(worker).is_some()) => {

@@ -269,7 +269,8 @@ impl Data {
             }
             observer.note_version(log, collection, &key, before.body.as_ref(), after.as_ref());
         }
-        if let collection @ (CollectionId::OUTCOMES | CollectionId::LOSS_WATERMARKS) = key.collection()
+        if let collection @ (CollectionId::OUTCOMES | CollectionId::LOSS_WATERMARKS | CollectionId::FENCES) =
+            key.collection()
             && let Some(id) = after.as_ref().or(before.body.as_ref()).and_then(|body| field(trusted(body), "_id"))
         {
             let id = rawdoc! { "_id": RawBson::from(id) }.into_bytes().into();

@@ -142,7 +142,9 @@ impl Transactions {
             _ => 0,
         };
         let in_reply = if departed(&result) > 0 { open.partial.iter().map(departed).sum() } else { 0 };
-        if open.writes.weight().max(in_reply) > env.config().transaction_bytes_max {
+        // A standby's source may have made this one edit outside a transaction, where there is no such limit.
+        let is_lone_copy = matches!(statement.change, Change::Replicate(_)) && open.writes.edits.len() == 1;
+        if open.writes.weight().max(in_reply) > env.config().transaction_bytes_max && !is_lone_copy {
             let message = format!(
                 "A transaction may write at most {} MiB in one group",
                 env.config().transaction_bytes_max >> 20

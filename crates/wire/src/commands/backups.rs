@@ -199,10 +199,18 @@ fn take_slice(call: &mut Call) -> Result<Option<Slice>, Error> {
 }
 
 /// `{listOutcomes: 1}` gives what has committed. With read concern snapshot, it gives all that may have by that time, or
-/// from the first listing's `sequel` on only what that lacked.
+/// from the first listing's `sequel` on only what that lacked. With `only`, it gives the `unprepared` among those, the `fences` that keep
+/// IDs from committing, or a standby's `journals`.
 pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let resume = take_resume(call)?;
-    let ListedOutcomes { documents, resume, sequel } = operation.admin().list_outcomes(resume).await?;
+    let (only, resume) = (call.arguments.optional("only")?, take_resume(call)?);
+    let whole = |SnapshotPage { documents, resume }| ListedOutcomes { documents, resume, sequel: None };
+    let ListedOutcomes { documents, resume, sequel } = match only {
+        None => operation.admin().list_outcomes(resume).await?,
+        Some("unprepared") => operation.admin().list_unprepared_outcomes(resume).await?,
+        Some("fences") => whole(operation.admin().list_fences(resume).await?),
+        Some("journals") => whole(operation.admin().list_journals(resume).await?),
+        Some(_) => return Err(Error::new(Code::BadValue, "'only' is unprepared, fences or journals").into()),
+    };
     reply_with_page(call, &SnapshotPage { documents, resume });
     sequel.iter().for_each(|sequel| _ = call.reply.binary("sequel", sequel));
     Ok(())
@@ -232,6 +240,7 @@ pub(super) async fn follow_outcomes(call: &mut Call<'_>, operation: &mut Operati
         call.reply.array(name, blocks.iter().map(|block| block.as_bytes()), Writer::document);
     }
     call.reply.array("prepared", page.prepared.iter().map(|document| &document[..]), Writer::document);
+    call.reply.array("fences", page.fences.iter().map(|document| &document[..]), Writer::document);
     page.relisting.iter().for_each(|bookmark| _ = call.reply.binary("relisting", bookmark));
     call.reply.boolean("hasMore", page.has_more);
     reply_with_page(call, &SnapshotPage { documents: page.documents, resume: page.bookmark });

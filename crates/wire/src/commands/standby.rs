@@ -42,7 +42,7 @@ pub(crate) async fn define(
 }
 
 /// `{standbyStatus: 1}` gives the cluster's `state`: `copying`, `following`, `promoting` or `promoted`; `stopped` if it has handed over to
-/// its standby; or `none`. A standby that holds a copy adds its `consistentTime`, `consistentDate` and `lagSeconds`. A stopped source that has
+/// its standby; or `none`. A standby adds `lagSeconds`, and with a copy its `consistentTime` and `consistentDate`. A stopped source that has
 /// begun to be emptied adds `emptiedAfter`. With `damage`, it also counts the groups that have been lost or vouched for.
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let counts_damage = call.arguments.flag("damage")?;

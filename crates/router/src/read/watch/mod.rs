@@ -8,8 +8,10 @@ mod stream;
 
 use std::time::Duration;
 
-use waybill_document::Code;
-use waybill_protocol::{ChangeHistory, Document, Position, Rule, Timestamp};
+use bson::rawdoc;
+use waybill_catalog::SystemCollection;
+use waybill_document::{Code, trusted};
+use waybill_protocol::{ChangeHistory, ClusterMode, Document, Position, Rule, Timestamp};
 
 use self::output::Output;
 pub(super) use self::stream::ChangeStream;
@@ -48,7 +50,7 @@ impl Operation {
             self.check_reads_the_present("a change stream")?;
             let output = Output::parse(self, stages).await?;
             let vouchings = self.worker.vouchings_heard();
-            let token = self.first_token(start).await?;
+            let token = self.first_token_of_own_changes(start).await?;
             let stream = ChangeStream::new(watched, token, vouchings, presentation, output);
             self.first_batch(namespace, Results::of_changes(stream), batching).await
         })
@@ -82,13 +84,34 @@ impl Operation {
     pub async fn hold_changes(&mut self, consumer: &str, start: StreamStart) -> Result<ResumeToken> {
         self.read_only = false;
         perform!(self, async {
-            let token = self.first_token(start).await?;
+            let token = self.first_token_of_own_changes(start).await?;
             let hold =
                 |settings: &mut ChangeSettings| _ = settings.consumers.insert(consumer.to_owned(), token.position.time);
             self.worker.alter_change_settings(hold).await?;
             // Some may have expired before the groups heard.
             self.first_token(StreamStart::StartAfter(token)).await
         })
+    }
+
+    /// A standby's follower writes many of its source's changes as one transaction, whose events would be only their net effect.
+    async fn first_token_of_own_changes(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
+        let mode = self.worker.cluster_mode().await?;
+        if mode.is_standby() {
+            let message = "this cluster is a standby, which gives no changes until it is promoted; follow its source's";
+            return Err(Cause::new(Code::CommandNotSupported, message));
+        }
+        let token = self.first_token(start).await?;
+        if mode != ClusterMode::default() {
+            let filter = rawdoc! { "_id": "standby.checkpoint" };
+            let checkpoint = self.worker.read_catalog(SystemCollection::Settings, filter).await?.pop();
+            let sealed_at = checkpoint.and_then(|it| trusted(&it).get_timestamp("sealed_at").ok());
+            if sealed_at.is_some_and(|it| {
+                (token.position.time.seconds(), token.position.time.increment()) < (it.time, it.increment)
+            }) {
+                return Err(history_lost());
+            }
+        }
+        Ok(token)
     }
 
     pub(crate) async fn first_token(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
