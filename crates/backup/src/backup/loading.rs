@@ -215,8 +215,8 @@ impl Loader<'_> {
     }
 }
 
-/// A document that is sent twice is taken once.
-pub(super) fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
+/// A document that is sent twice is taken once. One that repeats another's unique key is left out, as the part's digest then shows.
+fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
     if batch.documents.is_empty() {
         return Ok(());
     }

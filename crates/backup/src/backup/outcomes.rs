@@ -5,14 +5,16 @@ use bson::spec::BinarySubtype;
 use bson::{
     Binary, Bson, Document, RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc,
 };
+use waybill_document::Code;
 
 use super::checksums::Sums;
 use super::file_writer::FileWriter;
 use super::folder::Folder;
 use super::manifest::{DataFile, Manifest};
 use super::snapshot::{at, cluster_id};
+use super::standby::list_journaled;
 use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client, documents};
+use crate::client::{ADMIN, Batch, Client, UNKNOWN_FIELD, code_of, documents};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
@@ -201,7 +203,23 @@ pub(super) fn list_possible(
     sequel: Option<RawBson>,
     file: &mut FileWriter,
 ) -> Result<()> {
-    list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, |page| file.extend(page)).map(drop)
+    list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, |page| file.extend(page))?;
+    list_journaled(client, time, |outcome| file.extend(&[outcome]))
+}
+
+/// As `list`, with the command's option `only`. False if the cluster's upgrade from format 32 has not come far enough.
+pub(super) fn list_only(
+    client: &mut Client,
+    (only, time): (&str, Option<Timestamp>),
+    resume: Option<RawBson>,
+    visit: impl FnMut(&[&RawDocument]) -> Result<()>,
+) -> Result<bool> {
+    let mut command = rawdoc! {"listOutcomes": 1, "only": only};
+    time.into_iter().for_each(|time| command.append(cstr!("readConcern"), at(time)));
+    match list(client, &command, resume, visit) {
+        Err(error) if [UNKNOWN_FIELD, Code::CommandNotSupported.0].map(Some).contains(&code_of(&error)) => Ok(false),
+        outcome => outcome.map(|_| true),
+    }
 }
 
 /// Passes on each page of a `listOutcomes`, and gives its `sequel`.

@@ -221,7 +221,7 @@ pub(super) fn cluster_id(client: &mut Client) -> Result<String> {
 }
 
 /// A router's own, which is all that format 29's tell.
-fn wall_clock(client: &mut Client) -> Result<bson::DateTime> {
+pub(super) fn wall_clock(client: &mut Client) -> Result<bson::DateTime> {
     Ok(client.run(ADMIN, &rawdoc! {"hello": 1})?.get_datetime("localTime")?)
 }
 

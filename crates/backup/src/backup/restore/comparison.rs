@@ -10,13 +10,16 @@ use crate::client::Client;
 use crate::definition::{Definition, ShardKeys};
 
 /// The collections and views of some databases, as they were listed.
-pub(super) struct Holdings {
+pub(in crate::backup) struct Holdings {
     by_namespace: BTreeMap<String, Definition>,
     shard_keys: Option<ShardKeys>,
 }
 
 impl Holdings {
-    pub(super) fn list<'a>(client: &mut Client, databases: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+    pub(in crate::backup) fn list<'a>(
+        client: &mut Client,
+        databases: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Self> {
         let mut by_namespace = BTreeMap::new();
         for database in databases {
             by_namespace.extend(Definition::list(client, database, None)?.into_iter().map(|it| (it.namespace(), it)));
@@ -25,12 +28,12 @@ impl Holdings {
     }
 
     /// What has that one's name.
-    pub(super) fn get(&self, wanted: &Definition) -> Option<&Definition> {
+    pub(in crate::backup) fn get(&self, wanted: &Definition) -> Option<&Definition> {
         self.by_namespace.get(&wanted.namespace())
     }
 
     /// Fails unless it is there, with these options, this shard key and at least these indexes.
-    pub(super) fn check(&self, wanted: &Definition) -> Result<&Definition> {
+    pub(in crate::backup) fn check(&self, wanted: &Definition) -> Result<&Definition> {
         let found = self.get(wanted).context("it is missing")?;
         self.compare(found, wanted).map(|()| found)
     }
@@ -67,11 +70,11 @@ impl Holdings {
 }
 
 /// Those that are listed.
-fn fields(options: &RawDocument) -> BTreeMap<&str, RawBsonRef<'_>> {
+pub(in crate::backup) fn fields(options: &RawDocument) -> BTreeMap<&str, RawBsonRef<'_>> {
     options.iter().flatten().map(|(name, value)| (name.as_str(), value)).filter(|it| it.0 != MetaField::MARK).collect()
 }
 
 /// The same for every way of writing one index.
-fn spelled_out(index: &RawDocument) -> Result<RawDocumentBuf> {
+pub(in crate::backup) fn spelled_out(index: &RawDocument) -> Result<RawDocumentBuf> {
     Ok(IndexSpec::parse(index)?.to_document())
 }

@@ -17,10 +17,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bson::rawdoc;
 
+pub(super) use self::comparison::{Holdings, fields, spelled_out};
 pub(super) use self::plan::Part;
 use self::plan::Plan;
 use self::publishing::publish;
 use self::staging::Staging;
+pub(super) use self::staging::{check_digest, digest_part};
 use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
 use super::folder::Folder;

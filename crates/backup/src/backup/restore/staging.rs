@@ -6,6 +6,7 @@ use std::thread::sleep;
 
 use anyhow::{Context, Result, bail, ensure};
 use waybill_client::Deployment;
+use waybill_document::Digest;
 
 use super::comparison::Holdings;
 use super::marker::{Loaded, in_staging, list_loading, loading_marker};
@@ -18,7 +19,7 @@ use crate::backup::losses::Losses;
 use crate::backup::share::Share;
 use crate::backup::snapshot::digest_by_group;
 use crate::client::{Client, code_of};
-use crate::definition::{STAGING, list_names};
+use crate::definition::{Definition, STAGING, list_names};
 use crate::key_zones::ZoneRanges;
 use crate::threads::share;
 
@@ -51,6 +52,26 @@ pub(super) fn find_loading(client: &mut Client, plan: Plan) -> Result<Option<Str
         }
     }
     Ok(None)
+}
+
+/// The count and the digest of a part that should have about so many bytes.
+pub(in crate::backup) fn digest_part(
+    deployment: &Deployment,
+    client: &mut Client,
+    part: &Definition,
+    bytes: u64,
+    jobs: u16,
+) -> Result<(u64, String)> {
+    if bytes <= SMALL_PART_BYTES {
+        return part.digest(client);
+    }
+    digest_by_group(deployment, client, part, jobs).map(|it| (it.documents, it.to_string()))
+}
+
+pub(in crate::backup) fn check_digest((count, digest): (u64, String), wanted: Digest) -> Result<()> {
+    ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
+    ensure!(digest == wanted.to_string(), "its documents differ");
+    Ok(())
 }
 
 impl<'a> Staging<'a> {
@@ -247,11 +268,8 @@ impl<'a> Staging<'a> {
         let (deployment, machines) = (&self.deployment, self.plan.args.part.machines() as u64);
         let digest = |client: &mut Client, part: &Part, _: &_| {
             let Some(found) = holdings.get(&part.staged) else { return Ok(None) };
-            if part.collection.files.iter().map(|file| file.bytes * machines).sum::<u64>() <= SMALL_PART_BYTES {
-                return found.digest(client).map(Some);
-            }
-            digest_by_group(deployment, client, found, self.plan.args.jobs)
-                .map(|it| Some((it.documents, it.to_string())))
+            let bytes = part.collection.files.iter().map(|file| file.bytes * machines).sum();
+            digest_part(deployment, client, found, bytes, self.plan.args.jobs).map(Some)
         };
         share(
             &Vec::from_iter(self.parts_left(run)),
@@ -274,10 +292,7 @@ impl<'a> Staging<'a> {
         for (part, found) in self.parts_left(run).zip(self.digest_parts(run, holdings)?) {
             let namespace = part.real.namespace();
             let check = || {
-                let (count, digest) = found.context("it is missing")?;
-                let wanted = digests.get(&namespace).copied().unwrap_or_default();
-                ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
-                ensure!(digest == wanted.to_string(), "its documents differ");
+                check_digest(found.context("it is missing")?, digests.get(&namespace).copied().unwrap_or_default())?;
                 holdings.check_but_for_expiry(&part.staged)
             };
             let fault = check().with_context(|| format!("{namespace} is not as in the backup")).err();

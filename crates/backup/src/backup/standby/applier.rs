@@ -2,6 +2,7 @@
 //!
 //! Invariant: a batch ends between two of the source's times, so it divides no transaction, and the checkpoint moves in the same transaction.
 //! A change of a definition cannot be part of one. It comes between two batches, and is made again if the follower dies before the second.
+//! A replay is not trusted: a round that has listed the source's definitions ends by comparing the standby's with those.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,14 +11,17 @@ use anyhow::{Result, ensure};
 use bson::{DateTime, RawDocumentBuf, Timestamp, rawdoc};
 use waybill_document::Code;
 
+use super::comparison::conform;
 use super::definitions::{Definitions, describe};
 use super::events::{Author, Change, Event};
 use super::follow::NeedsCopy;
+use super::indexes::{await_builds, forget_built};
 use super::outcomes::{Blocks, Journals, store_listed};
-use super::reader::{Step, Stretch};
+use super::reader::{Doubts, Round, Step, Stretch};
 use super::records::{CHECKPOINT, Checkpoint, Position, Source, record};
 use super::target::{Changes, Standby};
 use super::users::apply_users;
+use crate::backup::snapshot::{Listed, wall_clock};
 use crate::client::code_of;
 use crate::feed::time_before;
 
@@ -38,6 +42,10 @@ pub(super) struct Applier<'a> {
     journals: Journals,
     /// The next transaction journals these.
     unjournaled: Blocks,
+    /// And it stores this record of those that are prepared.
+    unstored_prepared: Option<RawDocumentBuf>,
+    /// About when the source was at the time that is being applied, by the standby's clock.
+    reached: DateTime,
     batch_changes: usize,
     changes_applied: u64,
 }
@@ -73,8 +81,19 @@ impl<'a> Applier<'a> {
         assert!(!checkpoint.is_installing, "changes would be applied to a copy that is not in place");
         let definitions = Definitions::load(&mut standby.client, &checkpoint.copy)?;
         let (journals, unjournaled) = (Journals::load(standby, &checkpoint.copy)?, Blocks::default());
-        let batch_changes = BATCH_CHANGES_AT_FIRST;
-        Ok(Self { standby, source, checkpoint, definitions, journals, unjournaled, batch_changes, changes_applied: 0 })
+        let (batch_changes, reached) = (BATCH_CHANGES_AT_FIRST, checkpoint.reached);
+        Ok(Self {
+            standby,
+            source,
+            checkpoint,
+            definitions,
+            journals,
+            unjournaled,
+            unstored_prepared: None,
+            reached,
+            batch_changes,
+            changes_applied: 0,
+        })
     }
 
     pub(super) fn checkpoint(&self) -> &Checkpoint {
@@ -107,36 +126,69 @@ impl<'a> Applier<'a> {
 
     /// Records that the standby is about to be opened. `is_drained` says that the source has been stopped, and has nothing more.
     pub(super) fn seal(&mut self, is_drained: bool) -> Result<()> {
+        let mut next = Checkpoint { promoted: true, is_drained, ..self.checkpoint.clone() };
+        await_builds(&mut self.standby.client, &self.definitions, &mut next.building, None)?;
+        next.sealed_at = Some(self.standby.client.cluster_time()?);
+        self.journals.give_up_prepared();
         self.journals.merge_all()?;
-        self.commit(Checkpoint { promoted: true, is_drained, ..self.checkpoint.clone() }, Contents::default())
+        self.commit(next, Contents::default())
     }
 
-    fn apply_stretch(&mut self, Stretch { mut events, through, possible, mut end }: Stretch) -> Result<()> {
-        self.journal(possible)?;
+    fn apply_stretch(&mut self, Stretch { mut events, through, round, doubts, mut end }: Stretch) -> Result<()> {
+        if let Some(Doubts { committed, prepared }) = doubts {
+            self.journal(committed)?;
+            self.unstored_prepared = self.journals.replace_prepared(prepared);
+        }
+        let (collections, is_last) = (round.collections.as_deref(), end.is_some());
+        let began = self.date_of(&round)?;
+        // An event's date is by a clock that may have been wrong, so it only places the event within its round.
+        let reached_at = |date: DateTime| match date.timestamp_millis().saturating_sub(round.date.timestamp_millis()) {
+            offset @ ..=0 => began.saturating_add_millis(offset),
+            _ => DateTime::MIN,
+        };
+        self.reached = self.reached.min(began);
+        self.checkpoint.building =
+            forget_built(&mut self.standby.client, &self.definitions, &self.checkpoint.building)?;
         let (mut last, mut certain) = (self.at(through).position, Blocks::default());
         // A long list of outcomes takes several transactions, which must follow the last batch.
         if let Some(end) = end.take_if(|end| end.certain.len() <= JOURNAL_BLOCKS_MAX) {
             (last, certain) = (end.position, end.certain);
         }
         loop {
-            self.apply_definitions(&mut events)?;
+            self.apply_definitions(&mut events, collections.unwrap_or_default())?;
             let next_definition = events.iter().find(|event| event.is_definition()).map(|event| event.time);
             let count = next_definition.map_or(events.len(), |time| events.partition_point(|event| event.time < time));
-            let run = self.run_of(events.drain(..count))?;
+            let mut run = self.run_of(events.drain(..count))?;
+            run.marks.iter_mut().for_each(|mark| mark.date = reached_at(mark.date));
             match next_definition {
-                Some(time) => self.apply_run(&run, self.at(time_before(time)).position, Blocks::default())?,
-                None => break self.apply_run(&run, last, certain)?,
+                Some(time) => self.apply_run(&run, self.at(time_before(time)).position, None, Blocks::default())?,
+                None => break self.apply_run(&run, last, is_last.then_some(began), certain)?,
             }
         }
         if let Some(end) = end {
             self.journal(end.certain)?;
             self.commit(Checkpoint { position: end.position, ..self.checkpoint.clone() }, Contents::default())?;
         }
+        collections.filter(|_| is_last).map_or(Ok(()), |collections| self.compare(collections))
+    }
+
+    /// When it began, by the standby's clock.
+    fn date_of(&mut self, round: &Round) -> Result<DateTime> {
+        let now = wall_clock(&mut self.standby.client)?;
+        Ok(now.saturating_add_millis(-i64::try_from(round.began.elapsed().as_millis())?))
+    }
+
+    /// With the source's at the checkpoint's time.
+    fn compare(&mut self, wanted: &[Listed]) -> Result<()> {
+        let mut next = self.checkpoint.clone();
+        if conform(&mut self.standby.client, &self.definitions, wanted, &mut next)? {
+            self.commit(next, Contents::default())?;
+        }
         Ok(())
     }
 
     /// Those of the first event's time. A transaction that creates a collection has its writes at that time too, and they come afterwards.
-    fn apply_definitions(&mut self, events: &mut VecDeque<Event>) -> Result<()> {
+    fn apply_definitions(&mut self, events: &mut VecDeque<Event>, later: &[Listed]) -> Result<()> {
         let Some(time) = events.front().map(|event| event.time) else { return Ok(()) };
         while let Some(place) = events.iter().take_while(|event| event.time == time).position(Event::is_definition) {
             let event = events.remove(place).expect("it was just found");
@@ -150,7 +202,7 @@ impl<'a> Applier<'a> {
             self.commit(before, Contents::default())?;
             let mut next = Checkpoint { defined, ..self.checkpoint.clone() };
             let (keep, forget) =
-                self.definitions.apply(&mut self.standby.client, event.collection, definition, &mut next)?;
+                self.definitions.apply(&mut self.standby.client, event.collection, definition, later, &mut next)?;
             self.commit(next, Contents { keep, forget, ..Contents::default() })?;
         }
         Ok(())
@@ -178,8 +230,8 @@ impl<'a> Applier<'a> {
         Ok(run)
     }
 
-    /// Its last batch moves the checkpoint to `last`, and makes those outcomes certain.
-    fn apply_run(&mut self, run: &Run, last: Position, certain: Blocks) -> Result<()> {
+    /// Its last batch moves the checkpoint to `last`, and makes those outcomes certain. If it ends a round, it has `reached` its beginning.
+    fn apply_run(&mut self, run: &Run, last: Position, reached: Option<DateTime>, certain: Blocks) -> Result<()> {
         let (mut start, mut first_document) = (0, 0);
         loop {
             let batch = run.batch_from(start, self.batch_changes);
@@ -187,14 +239,16 @@ impl<'a> Applier<'a> {
             let documents = &run.documents[first_document..][..lengths.iter().sum()];
             let mut outcomes = Blocks::default();
             marks.iter().filter_map(|mark| mark.author).for_each(|author| outcomes.add_author(author));
-            let mut next = match run.marks.get(batch.end) {
+            let next = match run.marks.get(batch.end) {
                 Some(later) => self.at(time_before(later.time)),
                 None => {
                     outcomes.add_all(&certain);
                     Checkpoint { position: last.clone(), defining: None, ..self.checkpoint.clone() }
                 }
             };
-            next.reached = marks.iter().map(|mark| mark.date).fold(next.reached, DateTime::max);
+            let dates = marks.iter().map(|mark| mark.date).chain(reached.filter(|_| batch.end == run.marks.len()));
+            let earlier = self.reached;
+            self.reached = dates.fold(earlier, DateTime::max);
             let contents = Contents { changes: Changes { documents, lengths }, outcomes, ..Contents::default() };
             match self.commit(next, contents) {
                 Err(error) if code_of(&error) == Some(Code::TransactionTooLarge.0) => {
@@ -203,7 +257,7 @@ impl<'a> Applier<'a> {
                         is_divisible,
                         NeedsCopy("one of the source's transactions is too large for the standby's groups")
                     );
-                    self.batch_changes = (batch.len() / 2).max(1);
+                    (self.batch_changes, self.reached) = ((batch.len() / 2).max(1), earlier);
                     continue;
                 }
                 outcome => outcome?,
@@ -239,14 +293,15 @@ impl<'a> Applier<'a> {
     fn commit(&mut self, mut next: Checkpoint, contents: Contents<'_>) -> Result<()> {
         let Contents { mut keep, mut forget, changes, mut outcomes } = contents;
         next.step = self.checkpoint.step + 1;
-        next.reached = next.reached.max(next.position.date);
+        next.reached = next.building.iter().map(|it| it.since).fold(self.reached, DateTime::min);
         outcomes.add_all(&self.unjournaled);
         keep.insert(0, record(CHECKPOINT, &next)?);
         keep.extend(self.journals.record(next.step, &outcomes));
+        keep.extend(self.unstored_prepared.clone());
         forget.extend_from_slice(self.journals.merged()?);
         self.standby.commit(&keep, &forget, changes)?;
         self.journals.note_committed(next.step, &outcomes);
-        (self.checkpoint, self.unjournaled) = (next, Blocks::default());
+        (self.checkpoint, self.unjournaled, self.unstored_prepared) = (next, Blocks::default(), None);
         Ok(())
     }
 }

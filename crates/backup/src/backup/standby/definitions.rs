@@ -9,11 +9,15 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::field;
 use waybill_protocol::RESTORING_OPTION;
 
+use super::comparison::conform_zones;
 use super::follow::NeedsCopy;
+use super::indexes::{await_builds, begin_build, drop_index};
 use super::records::{Checkpoint, Followed, record};
 use super::target::read_records;
-use crate::client::{ADMIN, Client, code_of, documents};
-use crate::definition::{Definition, NAMESPACE_EXISTS, without};
+use crate::backup::archive::id_of;
+use crate::backup::snapshot::Listed;
+use crate::client::{ADMIN, Client, documents};
+use crate::definition::{Definition, without};
 
 const DROPPED_KEPT: usize = 64;
 
@@ -30,18 +34,23 @@ impl Definitions {
         self.0.get(&id).map(|followed| followed.ns.as_str())
     }
 
-    /// Gives the records to store and those to delete, with the `next` checkpoint.
+    /// Gives the records to store and those to delete, with the `next` checkpoint. `later` is what the source had at the end of the round.
     pub(super) fn apply(
         &mut self,
         client: &mut Client,
         id: Option<i64>,
         event: &RawDocument,
+        later: &[Listed],
         next: &mut Checkpoint,
     ) -> Result<(Vec<RawDocumentBuf>, Vec<String>)> {
         let (kind, namespace) = (event.get_str("operationType")?, namespace_in(event, "ns"));
         // Each collection of a dropped database has an event of its own.
         let Some(namespace) = namespace.filter(|_| kind != "dropDatabase") else { return Ok(Default::default()) };
         let known = id.and_then(|id| self.0.get(&id)).cloned();
+        // These rest on an index.
+        if id.is_some() && matches!(kind, "shardCollection" | "refineCollectionShardKey") {
+            await_builds(client, self, &mut next.building, id)?;
+        }
         let made = match (id, &known, kind) {
             (None, ..) => define_view(client, &namespace, kind, event).map(|()| None),
             (Some(id), None, "create") => {
@@ -51,7 +60,7 @@ impl Definitions {
             // A copy leaves out a collection whose drop has begun.
             (_, None, "drop") => Ok(None),
             (_, None, _) => bail!(NeedsCopy("the source has changed a collection that the standby has not heard of")),
-            (_, Some(known), _) => change(client, known, kind, event),
+            (_, Some(known), _) => change(client, known, kind, event, later, next),
         };
         let made = made.with_context(|| format!("cannot apply {}", describe(event)))?;
         let is_gone = |other: &Followed| match &made {
@@ -77,12 +86,12 @@ pub(super) fn describe(event: &RawDocument) -> String {
     )
 }
 
+/// The name was free in the source. So whatever has it here is from an earlier try, or is not the source's, and holds none of its documents.
 fn create(client: &mut Client, namespace: &str, event: &RawDocument) -> Result<()> {
     let options = without(event.get_document("operationDescription")?, "idIndex");
-    match (Definition { options, ..Definition::named(namespace) }).create_as_it_was(client) {
-        Err(error) if code_of(&error) == Some(NAMESPACE_EXISTS) => Ok(()),
-        outcome => outcome,
-    }
+    let wanted = Definition { options, ..Definition::named(namespace) };
+    wanted.look_up(client)?.map_or(Ok(()), |held| held.drop(client))?;
+    wanted.create_as_it_was(client)
 }
 
 fn define_view(client: &mut Client, namespace: &str, kind: &str, event: &RawDocument) -> Result<()> {
@@ -99,7 +108,14 @@ fn define_view(client: &mut Client, namespace: &str, kind: &str, event: &RawDocu
 }
 
 /// Gives what the collection has become, unless it has been dropped.
-fn change(client: &mut Client, known: &Followed, kind: &str, event: &RawDocument) -> Result<Option<Followed>> {
+fn change(
+    client: &mut Client,
+    known: &Followed,
+    kind: &str,
+    event: &RawDocument,
+    later: &[Listed],
+    next: &mut Checkpoint,
+) -> Result<Option<Followed>> {
     let description = event.get_document("operationDescription");
     let held = match (Definition::named(&known.ns).look_up(client)?, kind) {
         (held, "drop") => return held.map_or(Ok(()), |held| held.drop(client)).map(|()| None),
@@ -108,20 +124,26 @@ fn change(client: &mut Client, known: &Followed, kind: &str, event: &RawDocument
             held.map_or(Ok(()), |held| held.rename(client, &Definition::named(&to), true))?;
             return Ok(Some(Followed { id: known.id, ns: to, is_temporary: false }));
         }
-        (held, _) => held.ok_or(NeedsCopy("the standby has lost one of its collections"))?,
+        (held, _) => held.ok_or(NeedsCopy::COLLECTION_LOST)?,
     };
     match kind {
         // A copy has a transaction's collection from its first write on, which may be before the catalog describes it.
         "create" => {}
-        "createIndexes" => {
-            documents(description?, "indexes")?.into_iter().try_for_each(|it| held.create_index(client, it))?
-        }
-        "dropIndexes" => {
-            documents(description?, "indexes")?.into_iter().try_for_each(|it| held.drop_index(client, it))?
-        }
+        "createIndexes" => documents(description?, "indexes")?
+            .into_iter()
+            .try_for_each(|it| begin_build(client, (known.id, &held), it, next))?,
+        "dropIndexes" => documents(description?, "indexes")?
+            .into_iter()
+            .try_for_each(|it| drop_index(client, (known.id, &held), it, next))?,
         "shardCollection" => {
-            Definition { shard_key: waybill_catalog::Sharding::read(description?, "shardKey")?, ..held }
-                .shard(client)?
+            let sharded = Definition { shard_key: waybill_catalog::Sharding::read(description?, "shardKey")?, ..held };
+            // Its zones come first, as in a restore, so that no document is ever outside its own.
+            let same = later.iter().find(|it| id_of(it) == Some(known.id.cast_unsigned()));
+            if let Some(same) = same.filter(|it| it.definition.shard_key == sharded.shard_key) {
+                let ranges = sharded.zone_ranges(client)?.unwrap_or_default();
+                conform_zones(client, &sharded, &ranges, &same.zone_ranges)?;
+            }
+            sharded.shard(client)?
         }
         "refineCollectionShardKey" => {
             let key = description?.get_document("shardKey")?.to_owned();

@@ -69,6 +69,10 @@ pub(super) struct Pace {
 #[error("{0}")]
 pub(super) struct NeedsCopy(pub(super) &'static str);
 
+impl NeedsCopy {
+    pub(super) const COLLECTION_LOST: Self = Self("the standby has lost one of its collections");
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the source has been stopped for a standby to be promoted, and may have been emptied since. This one keeps what it has"
@@ -230,13 +234,23 @@ impl Follower<'_> {
                 step => step?,
             };
             let ends_round = matches!(&step, Step::Changes(stretch) if stretch.end.is_some());
+            let is_settled = matches!(&step, Step::Changes(it) if it.end.as_ref().is_some_and(|end| end.is_settled));
             self.leave_out_emptying(source, &mut step)?;
             applier.apply(step)?;
             let Checkpoint { position, reached, damage, .. } = applier.checkpoint().clone();
             steps.note_applied(position.time);
             *has_progressed |= ends_round;
             if ends_round && self.goal != Goal::KeepUp {
-                return Ok(());
+                let is_first = !std::mem::replace(&mut has_reached, true);
+                let is_building = !applier.checkpoint().building.is_empty();
+                match self.stop_serial {
+                    // A stopped source's feeds have waited for whatever was prepared, so a second round finds every outcome settled.
+                    Some(_) if is_first && !is_settled => {}
+                    // It is better to wait for them while the source takes writes.
+                    None if is_building && is_first => eprintln!("Waiting for the standby to build its indexes"),
+                    None if is_building => {}
+                    _ => return Ok(()),
+                }
             } else if ends_round && !std::mem::replace(&mut has_reached, true) {
                 eprintln!("Following: the standby has reached {}", show_time(position.time, position.date));
             }

@@ -8,10 +8,12 @@
 //! Invariant: the standby's records are all the state there is. After any failure the follower forgets what it was doing, and starts from them.
 
 mod applier;
+mod comparison;
 mod copy;
 mod definitions;
 mod events;
 mod follow;
+mod indexes;
 mod install;
 mod old_source;
 mod outcomes;
@@ -27,6 +29,7 @@ use bson::{DateTime, Timestamp};
 use serde_json::json;
 
 use self::follow::FollowArgs;
+pub(super) use self::outcomes::list_journaled;
 use self::promote::PromoteArgs;
 use self::target::Status;
 use crate::client::{Client, Target};

@@ -4,16 +4,19 @@
 //! to hold is *certain*. Both are in a *journal* record by the end of the batch that makes them so.
 //!
 //! Thousands of sessions commit in each batch, and each has documents of its own among the restored outcomes. So the journals are merged into
-//! those only every few seconds, and by a promotion before it opens the standby.
+//! those only every few seconds, and by a promotion before it opens the standby. A backup of the standby reads them too.
+//!
+//! What is merged stays for good. A transaction that is only prepared may yet abort, so those have a journal of their own, which each round
+//! replaces: by then each has aborted, or is listed again. Only a promotion merges that one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bson::spec::BinarySubtype;
-use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_document::field;
 use waybill_protocol::{BLOCK_NUMBERS, Bitmap, Fates, Pack, SessionId, TransactionId, decode, encode};
 
@@ -21,7 +24,8 @@ use super::events::Author;
 use super::records::of_copy;
 use super::target::{Standby, list_records};
 use crate::backup::archive::{Block, Numbers, session_prefix, start_of};
-use crate::client::{ADMIN, Batch, Courier, documents};
+use crate::backup::outcomes::list_only;
+use crate::client::{ADMIN, Batch, Client, Courier, documents};
 
 const MERGE_EVERY: Duration = Duration::from_secs(4);
 /// A promotion has at most about twice this many to merge.
@@ -30,7 +34,7 @@ const UNMERGED_JOURNALS_MAX: usize = 64;
 const MERGED_AT_ONCE: usize = 2000;
 
 /// By session, and the block's first number.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Blocks(BTreeMap<(SessionId, u64), Block>);
 
 /// The journals that the standby has, and the work of merging them.
@@ -45,6 +49,8 @@ pub(super) struct Journals {
     /// These may be deleted.
     merged_ids: Vec<String>,
     last_began: Instant,
+    /// As the standby has them.
+    prepared: Blocks,
 }
 
 /// A block's start; its certain transactions and writes; and those that are only possible.
@@ -74,6 +80,11 @@ impl Blocks {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// From such a reply at a snapshot.
+    pub(super) fn add_prepared(&mut self, reply: &RawDocument) -> Result<()> {
         for prepared in documents(reply, "prepared")? {
             for block in documents(prepared, "blocks")? {
                 let (session, number) = start_of(block)?;
@@ -110,6 +121,14 @@ impl Blocks {
         let first_left = *self.0.keys().nth(count)?;
         let left = self.0.split_off(&first_left);
         Some(Self(std::mem::replace(&mut self.0, left)))
+    }
+
+    pub(super) fn to_prepared_record(&self, copy: &str) -> RawDocumentBuf {
+        self.to_record(prepared_id(copy))
+    }
+
+    fn to_record(&self, id: String) -> RawDocumentBuf {
+        rawdoc! {"_id": id, "blocks": Binary { subtype: BinarySubtype::Generic, bytes: self.encode() }}
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -154,10 +173,15 @@ impl Blocks {
 
 impl Journals {
     pub(super) fn load(standby: &mut Standby, copy: &str) -> Result<Self> {
-        let (mut unmerged, mut unmerged_ids) = (Blocks::default(), Vec::new());
+        let (mut unmerged, mut unmerged_ids, mut prepared) = (Blocks::default(), Vec::new(), Blocks::default());
         for journal in list_records(&mut standby.client, &of_copy(copy, "journal"))? {
-            unmerged.add_all(&Blocks::decode(journal.get_binary("blocks")?.bytes)?);
-            unmerged_ids.push(journal.get_str("_id")?.to_owned());
+            let (id, blocks) = (journal.get_str("_id")?, Blocks::decode(journal.get_binary("blocks")?.bytes)?);
+            if id == prepared_id(copy) {
+                prepared = blocks;
+            } else {
+                unmerged.add_all(&blocks);
+                unmerged_ids.push(id.to_owned());
+            }
         }
         let courier = Courier::start(standby.deployment.clone(), 1).into();
         let (copy, serial) = (copy.to_owned(), standby.serial);
@@ -170,13 +194,25 @@ impl Journals {
             merging: None,
             merged_ids: Vec::new(),
             last_began: Instant::now(),
+            prepared,
         })
     }
 
     /// Nothing if there are no blocks.
     pub(super) fn record(&self, step: i64, blocks: &Blocks) -> Option<RawDocumentBuf> {
-        let bytes = (blocks.len() > 0).then(|| blocks.encode())?;
-        Some(rawdoc! {"_id": self.id_of(step), "blocks": Binary { subtype: BinarySubtype::Generic, bytes }})
+        (blocks.len() > 0).then(|| blocks.to_record(self.id_of(step)))
+    }
+
+    /// The record that the next transaction must store, with all else that the round has listed, unless the standby has it so.
+    pub(super) fn replace_prepared(&mut self, prepared: Blocks) -> Option<RawDocumentBuf> {
+        let earlier = std::mem::replace(&mut self.prepared, prepared);
+        (earlier.len() + self.prepared.len() > 0).then(|| self.prepared.to_prepared_record(&self.copy))
+    }
+
+    /// For a promotion, after which nothing will settle them.
+    pub(super) fn give_up_prepared(&mut self) {
+        self.unmerged.add_all(&std::mem::take(&mut self.prepared));
+        self.unmerged_ids.push(prepared_id(&self.copy));
     }
 
     /// For a transaction that has stored that record, and deleted those that were `merged`.
@@ -231,6 +267,33 @@ impl Journals {
     }
 }
 
+fn prepared_id(copy: &str) -> String {
+    format!("{}prepared", of_copy(copy, "journal"))
+}
+
+/// Passes on, as a listing would, the outcomes that a standby had only in its journals at that time. Any other cluster has none.
+pub(in crate::backup) fn list_journaled(
+    client: &mut Client,
+    time: Timestamp,
+    mut visit: impl FnMut(&RawDocument) -> Result<()>,
+) -> Result<()> {
+    let mut blocks = Blocks::default();
+    let is_listed = list_only(client, ("journals", Some(time)), None, |journals| {
+        journals.iter().try_for_each(|it| Blocks::decode(it.get_binary("blocks")?.bytes).map(|it| blocks.add_all(&it)))
+    })?;
+    if !is_listed && let Some(status) = client.run_if_known(ADMIN, &rawdoc! {"standbyStatus": 1}).ok().flatten() {
+        let is_standby = matches!(status.get_str("mode")?, "standby" | "promoting");
+        ensure!(!is_standby, "a standby can be backed up only once its routers have been upgraded from 0.5.0");
+    }
+    // Their `_id`s must not be those of the merged ones, which they would replace.
+    blocks.documents(&format!("{:x}{:08x}", time.time, time.increment)).try_for_each(|it| visit(&it))
+}
+
+/// Passes on each page of the source's fences. False until its upgrade from format 32 is finalised, since it tells of no new ones before.
+pub(super) fn list_fences(client: &mut Client, visit: impl FnMut(&[&RawDocument]) -> Result<()>) -> Result<bool> {
+    list_only(client, ("fences", None), None, visit)
+}
+
 /// As errors give it, and as `markErasedOutcomes` takes it.
 pub(super) fn backup_name(copy: &str) -> String {
     format!("a standby's copy {copy}")
@@ -240,8 +303,9 @@ pub(super) fn backup_name(copy: &str) -> String {
 pub(super) fn store_listed(standby: &mut Standby, copy: &str, listed: &[&RawDocument], await_copy: bool) -> Result<()> {
     // A mark that the source has taken back stays, and only leaves some outcomes unknown.
     let present = listed.iter().filter(|outcome| field(outcome, "gone").is_none());
-    let mut restated =
-        present.map(|outcome| restate(outcome, copy, await_copy)).collect::<Result<Vec<_>>>()?.into_iter().peekable();
+    // A command stores its documents in no order, so it must have only the latest of each.
+    let latest = present.map(|it| Ok((it.get_str("_id")?, restate(it, copy, await_copy)?)));
+    let mut restated = latest.collect::<Result<BTreeMap<_, _>>>()?.into_values().peekable();
     while let Some(batch) = Batch::take_from(&mut restated) {
         standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": RawArrayBuf::from_iter(&batch.documents)})?;
     }

@@ -3,7 +3,7 @@
 //! A *round* lists what has committed, picks a time, lists what may have committed by then, and reads every feed up to it.
 //!
 //! Invariant: a `Stretch` has every change between the one before and its own time. Whatever may have made one of them has been sent as possible,
-//! with it or before it.
+//! with it or before it. No event tells of users, so those of a round's end come before its first stretch, and are never older than the data.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use waybill_client::Deployment;
 
 use super::events::Event;
-use super::outcomes::Blocks;
+use super::outcomes::{Blocks, list_fences};
 use super::records::{Bookmarks, Position};
 use crate::backup::archive::{CATALOG, Outline, follow_outcomes};
-use crate::backup::snapshot::{at, pick_time};
+use crate::backup::snapshot::{Listed, Listing, at, pick_time};
 use crate::client::{ADMIN, Client, Courier, documents};
 use crate::feed::{Feed, FeedList};
 use crate::threads::share;
@@ -30,6 +30,8 @@ pub(super) const NOT_FINALISED: &str =
 /// A feed that has this much waiting is read again only when it is the furthest behind.
 const BUFFERED_BYTES_MAX: usize = 8 << 20;
 const HOLD_EVERY: Duration = Duration::from_secs(5);
+/// No event tells of key zones. A listing of all definitions is too large to fetch in every round.
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) enum Step {
@@ -44,14 +46,34 @@ pub(super) struct Stretch {
     /// In the source's commit order.
     pub(super) events: VecDeque<Event>,
     pub(super) through: Timestamp,
-    pub(super) possible: Blocks,
+    pub(super) round: Round,
+    /// Only with a round's first stretch.
+    pub(super) doubts: Option<Doubts>,
     pub(super) end: Option<RoundEnd>,
+}
+
+#[derive(Clone)]
+pub(super) struct Round {
+    /// Just before its time was picked, and the source's date then.
+    pub(super) began: Instant,
+    pub(super) date: DateTime,
+    /// The source's at that time. Absent only if the round has changed no definition, and they were listed lately.
+    pub(super) collections: Option<Arc<[Listed]>>,
+}
+
+/// What may have committed by the end of a round.
+pub(super) struct Doubts {
+    /// These have committed, but perhaps later.
+    pub(super) committed: Blocks,
+    pub(super) prepared: Blocks,
 }
 
 pub(super) struct RoundEnd {
     pub(super) position: Position,
     /// All that the ledgers have gained up to its bookmarks.
     pub(super) certain: Blocks,
+    /// It has left no outcome in doubt.
+    pub(super) is_settled: bool,
 }
 
 /// The applier's end. The reader stops once this has been dropped.
@@ -84,6 +106,7 @@ struct Reader {
     context: Vec<RawDocumentBuf>,
     users: Option<Vec<RawDocumentBuf>>,
     held_at: Option<Instant>,
+    listed_at: Option<Instant>,
     sender: SyncSender<Result<Step>>,
     shared: Arc<Shared>,
 }
@@ -99,6 +122,7 @@ struct Buffered {
 #[derive(Default)]
 struct Gains {
     blocks: Blocks,
+    prepared: Blocks,
     documents: Vec<RawDocumentBuf>,
 }
 
@@ -115,9 +139,22 @@ impl Steps {
             let read = || {
                 let mut client = Client::new(&source, 0)?;
                 let groups = Outline::fetch(&mut client, None)?.context(NOT_FINALISED)?.groups;
-                let (couriers, context, users, held_at) = Default::default();
-                Reader { source, client, couriers, consumer, position, groups, context, users, held_at, sender, shared }
-                    .run(period)
+                let (couriers, context, users, held_at, listed_at) = Default::default();
+                Reader {
+                    source,
+                    client,
+                    couriers,
+                    consumer,
+                    position,
+                    groups,
+                    context,
+                    users,
+                    held_at,
+                    listed_at,
+                    sender,
+                    shared,
+                }
+                .run(period)
             };
             _ = failures.send(read());
         });
@@ -166,15 +203,16 @@ impl Reader {
     }
 
     fn round(&mut self) -> Result<()> {
-        let Position { history, time: after, bookmarks, ended_feeds, .. } = self.position.clone();
+        let Position { history, time: after, bookmarks, ended_feeds, mut has_fences, .. } = self.position.clone();
         let (committed, bookmarks) = self.read_ledgers(&bookmarks, None)?;
-        let (time, date) = pick_dated_time(&mut self.client)?;
+        let (began, (time, date)) = (Instant::now(), pick_dated_time(&mut self.client)?);
         let list = FeedList::fetch(&mut self.client, time, Some((&history, after)))?.context(NOT_FINALISED)?;
         ensure!(time > after, "the source's cluster time has gone back, beneath the standby's checkpoint");
         let outline = Outline::fetch(&mut self.client, Some(time))?.context(NOT_FINALISED)?;
         self.groups = outline.groups;
         // Its bookmarks are not kept, since what it lists is certain only when the next round lists it again.
         let (mut possible, _) = self.read_ledgers(&bookmarks, Some(time))?;
+        let is_settled = possible.blocks.len() + possible.prepared.len() == 0;
         possible.blocks.add_all(&committed.blocks.in_doubt());
         let users = self.client.all(ADMIN, &rawdoc! {"listSnapshot": 1, "onlyUsers": true, "readConcern": at(time)})?;
 
@@ -186,32 +224,42 @@ impl Reader {
         if !listed.is_empty() {
             self.send(Step::Outcomes(listed))?;
         }
+        if !has_fences {
+            let sender = &self.sender;
+            has_fences = list_fences(&mut self.client, |page| {
+                send(sender, Step::Outcomes(page.iter().map(|&fences| fences.to_owned()).collect()))
+            })?;
+        }
+        if self.users.as_ref() != Some(&users) {
+            self.send(Step::Users(users.clone()))?;
+            self.users = Some(users);
+        }
         let begin = |name: String| {
             let feed = Feed::after(&name, &history, after);
             Mutex::new(Buffered { name, feed, events: VecDeque::new(), bytes: 0 })
         };
         let feeds = Vec::from_iter(list.feeds.into_iter().filter(|name| !ended_feeds.contains(name)).map(begin));
-        let (mut possible, mut sent) = (possible.blocks, after);
+        let mut doubts = Some(Doubts { committed: possible.blocks, prepared: possible.prepared });
+        let (mut round, mut sent) = (Round { began, date, collections: None }, after);
         let events = loop {
             let (events, through) = self.read_feeds(&feeds, time)?;
+            // A long round may outlast its snapshot, so it lists them before it knows whether it needs to.
+            let is_due = through < time || self.listed_at.is_none_or(|at| at.elapsed() >= COMPARE_EVERY);
+            if round.collections.is_none() && (is_due || events.iter().any(Event::is_definition)) {
+                round.collections =
+                    Some(Listing::read(Listing::fetch(&mut self.client, time, true)?)?.collections.into());
+                self.listed_at = Some(Instant::now());
+            }
             if through == time {
                 break events;
             } else if through > std::mem::replace(&mut sent, through) && !events.is_empty() {
-                self.send(Step::Changes(Stretch {
-                    events,
-                    through,
-                    possible: std::mem::take(&mut possible),
-                    end: None,
-                }))?;
+                let (round, doubts) = (round.clone(), doubts.take());
+                self.send(Step::Changes(Stretch { events, through, round, doubts, end: None }))?;
             }
         };
-        if self.users.as_ref() != Some(&users) {
-            self.send(Step::Users(users.clone()))?;
-            self.users = Some(users);
-        }
-        self.position = Position { history, time, date, bookmarks, ended_feeds: list.ended };
-        let end = Some(RoundEnd { position: self.position.clone(), certain: committed.blocks });
-        self.send(Step::Changes(Stretch { events, through: time, possible, end }))
+        self.position = Position { history, time, date, bookmarks, ended_feeds: list.ended, has_fences };
+        let end = Some(RoundEnd { position: self.position.clone(), certain: committed.blocks, is_settled });
+        self.send(Step::Changes(Stretch { events, through: time, round, doubts, end }))
     }
 
     /// Reads a page of each feed that has room, all at once. Takes out the events up to the time that every feed has then reached.
@@ -256,7 +304,10 @@ impl Reader {
             let next = follow_outcomes(&couriers[group], group, bookmark, time, |reply| {
                 *shared.progressed.lock() = Instant::now();
                 let mut gains = gains.lock();
-                gains.documents.extend(documents(reply, "documents")?.into_iter().map(ToOwned::to_owned));
+                // The routers of 0.5.0 give no fences.
+                let listed = [documents(reply, "documents")?, documents(reply, "fences").unwrap_or_default()];
+                gains.documents.extend(listed.into_iter().flatten().map(ToOwned::to_owned));
+                gains.prepared.add_prepared(reply)?;
                 gains.blocks.add_listed(reply)
             });
             anyhow::Ok(next?.map(|next| (group.clone(), next)))
@@ -279,6 +330,10 @@ impl Reader {
     }
 
     fn send(&self, step: Step) -> Result<()> {
-        self.sender.send(Ok(step)).map_err(|_| anyhow!("the applier has stopped"))
+        send(&self.sender, step)
     }
+}
+
+fn send(sender: &SyncSender<Result<Step>>, step: Step) -> Result<()> {
+    sender.send(Ok(step)).map_err(|_| anyhow!("the applier has stopped"))
 }

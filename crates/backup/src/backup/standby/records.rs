@@ -9,6 +9,7 @@
 //! of.COPY.view.N          a view of that copy's time
 //! of.COPY.loaded.ID.GROUP how much of that group's documents the copy has
 //! of.COPY.journal.STEP    outcomes that have yet to be merged; see `outcomes`
+//! of.COPY.journal.prepared  the transactions that the source had prepared in the last round
 //! ```
 
 use std::collections::BTreeMap;
@@ -54,6 +55,9 @@ pub(super) struct Position {
     pub(super) bookmarks: Bookmarks,
     /// The feeds of removed groups, which have no later change.
     pub(super) ended_feeds: Vec<String>,
+    /// All the source's fences have been listed, and the bookmarks lead to any later ones.
+    #[serde(default)]
+    pub(super) has_fences: bool,
 }
 
 /// How many groups each side had lost, or had vouched for, when a copy began.
@@ -63,7 +67,7 @@ pub(super) struct Damage {
     pub(super) standby: i64,
 }
 
-/// Routers read `time`, `date`, `reached` and `promoted`.
+/// Routers read `time`, `date`, `reached`, `promoted` and `sealed_at`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
     /// It can replace only the checkpoint of the step before.
@@ -72,7 +76,7 @@ pub(super) struct Checkpoint {
     pub(super) copy: String,
     #[serde(flatten)]
     pub(super) position: Position,
-    /// About the source's date at `time`, for the lag.
+    /// For the lag: about when the source was at `time`, or had the oldest index that is `building`, by the standby's clock.
     pub(super) reached: DateTime,
     pub(super) damage: Damage,
     /// The copy is whole, and has yet to be given its real names.
@@ -85,9 +89,25 @@ pub(super) struct Checkpoint {
     pub(super) defining: Option<String>,
     /// The ids of the last few collections that the source has dropped.
     pub(super) dropped: Vec<i64>,
+    /// The indexes that the source had by `time`, and that the standby may not have finished.
+    #[serde(default)]
+    pub(super) building: Vec<Building>,
     pub(super) promoted: bool,
+    /// Once it is `promoted`, a time of its own that is later than every batch. No change stream may begin before it.
+    #[serde(default)]
+    pub(super) sealed_at: Option<Timestamp>,
     /// The source's writes were stopped, and it has them all.
     pub(super) is_drained: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Building {
+    /// The source's id.
+    pub(super) collection: i64,
+    /// As bytes, since a filter may repeat a field's name.
+    pub(super) index: Binary,
+    /// What the standby had `reached` when it began this.
+    pub(super) since: DateTime,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
