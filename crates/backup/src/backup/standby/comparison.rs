@@ -46,13 +46,21 @@ pub(super) fn conform(
             let [held_options, wanted_options] =
                 [held, wanted].map(|it| without(&it.definition.options, RESTORING_OPTION));
             ensure!(fields(&held_options) == fields(&wanted_options), NeedsCopy("it has other options"));
-            ensure!(held.definition.shard_key == wanted.definition.shard_key, NeedsCopy("it has another shard key"));
+            ensure!(is_sharded_alike(&held.definition, &wanted.definition), NeedsCopy("it has another shard key"));
             has_changed |= conform_indexes(client, (id, &held.definition), &wanted.definition, next)?;
             conform_zones(client, &held.definition, &held.zone_ranges, &wanted.zone_ranges)
         };
         compare().with_context(|| format!("{namespace} is not as in the source"))?;
     }
     Ok(has_changed)
+}
+
+/// A source's routers of 0.5.0 list no earlier keys.
+pub(super) fn is_sharded_alike(held: &Definition, wanted: &Definition) -> bool {
+    match (&held.shard_key, &wanted.shard_key) {
+        (Some(held), Some(wanted)) if wanted.earlier_key_lengths.is_empty() => held.key == wanted.key,
+        (held, wanted) => held == wanted,
+    }
 }
 
 fn conform_view(client: &mut Client, held: Option<&Listed>, wanted: &Definition) -> Result<()> {

@@ -9,7 +9,7 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::field;
 use waybill_protocol::RESTORING_OPTION;
 
-use super::comparison::conform_zones;
+use super::comparison::{conform_zones, is_sharded_alike};
 use super::follow::NeedsCopy;
 use super::indexes::{await_builds, begin_build, drop_index};
 use super::records::{Checkpoint, Followed, record};
@@ -139,7 +139,7 @@ fn change(
             let sharded = Definition { shard_key: waybill_catalog::Sharding::read(description?, "shardKey")?, ..held };
             // Its zones come first, as in a restore, so that no document is ever outside its own.
             let same = later.iter().find(|it| id_of(it) == Some(known.id.cast_unsigned()));
-            if let Some(same) = same.filter(|it| it.definition.shard_key == sharded.shard_key) {
+            if let Some(same) = same.filter(|it| is_sharded_alike(&sharded, &it.definition)) {
                 let ranges = sharded.zone_ranges(client)?.unwrap_or_default();
                 conform_zones(client, &sharded, &ranges, &same.zone_ranges)?;
             }
