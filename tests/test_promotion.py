@@ -9,9 +9,9 @@ from pathlib import Path
 from unittest import mock
 
 from bson import Int64
-from harness import Cluster, eventually, fails, ids_by_group, shard
+from harness import Cluster, eventually, fails, ids_by_group, shard, status, transaction_id
 from pymongo import MongoClient
-from test_standby import FOLLOWERS_ROLES, PASSWORD, WRITES_BLOCKED, Pair
+from test_standby import FOLLOWERS_ROLES, OUTCOME_UNKNOWN, PASSWORD, WRITES_BLOCKED, Pair
 from tools import finish, relay, started, wait_for, waybill
 
 from drills.launcher import paused
@@ -177,6 +177,25 @@ def test_a_standby_whose_catalog_forgets_its_source_stays_read_only_and_can_be_p
             eventually(is_whole, "it has been copied again")
         assert pair.promote("--planned")["drained"]
         pair.assert_alike()
+
+
+def test_a_standby_that_has_forgotten_what_it_holds_can_be_opened_when_its_source_is_lost():
+    with Pair.running(1, 1) as pair:
+        image = Image(pair.standby, "catalog")
+        with pair.near.start_session() as session, session.start_transaction():
+            pair.near.shop.things.insert_one({}, session=session)
+            identity = transaction_id(session)
+        with pair.following():
+            pass
+        image.lose_every_disk()
+        image.vouch()
+        eventually(lambda: mode_of(pair.far) == "standby" and pair.far.shop.things.find_one(), "the catalog agrees with the groups")
+        assert "--accept-data-loss" in waybill(*promotion(pair, "--without-source"), succeeds=False)
+        assert pair.promote("--without-source", "--accept-data-loss")["time"] is None
+        pair.far.shop.things.insert_one({})
+        assert pair.far.shop.things.count_documents({}) == 2
+        with fails(OUTCOME_UNKNOWN):
+            status(pair.far, identity)
 
 
 def test_only_an_operator_stops_a_cluster_or_empties_it():

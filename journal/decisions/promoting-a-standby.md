@@ -24,5 +24,4 @@ The count of damage can fall, if an old catalog forgets the note of a removed gr
 
 - Without logins everyone is an operator, so a stopped source acknowledges any `dropDatabase`. So it does for an application that has `restore` or `root`.
 - A stop begins in the catalog. While that is down nothing can be stopped, and the command fails.
-- A standby whose catalog has forgotten every record cannot be promoted until it has been copied again.
 - Two standbys can both be promoted on one stop.

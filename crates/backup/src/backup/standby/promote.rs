@@ -21,6 +21,7 @@ use super::follow::{Follower, Goal, Pace, ROUTER_SILENCE_MAX};
 use super::install::{drop_parts, install};
 use super::old_source::{OldSource, PartlySilent, Standing, TOO_FAR_BEHIND};
 use super::records::{CHECKPOINT, Checkpoint, Followed, Position, SOURCE, Source};
+use super::take_over::holds_data;
 use super::target::{ModeChange, Standby, Status, count_damage, read_record, read_records, spread_mode};
 use super::{add_time, show_time};
 use crate::client::{ADMIN, Client, Target, code_of, documents};
@@ -73,9 +74,15 @@ impl PromoteArgs {
             "this cluster is no standby, and nothing was changed"
         );
         let no_copy = "this standby holds no whole copy yet, so it has no time to be opened at; nothing was changed";
-        ensure!(status.consistent_time.is_some(), no_copy);
-        let source: &Source = &read_record(client, SOURCE)?.context(no_copy)?;
-        let mut checkpoint: Checkpoint = read_record(client, CHECKPOINT)?.context(no_copy)?;
+        let held: Option<Checkpoint> = read_record(client, CHECKPOINT)?;
+        let (source, mut checkpoint) = match (read_record::<Source>(client, SOURCE)?, held) {
+            (Some(source), Some(checkpoint)) if status.consistent_time.is_some() => (source, checkpoint),
+            (source, held) => {
+                ensure!(status.is_standby() && has_forgotten_its_copy(client)?, no_copy);
+                return self.open_forgotten(to, client, source, held);
+            }
+        };
+        let source = &source;
         let (mut promotion, mut drained) = (Promotion { args: &self, to, client, source }, None);
         if status.is_standby() {
             let unfinished = "the standby has NOT been opened; run this again";
@@ -93,6 +100,35 @@ impl PromoteArgs {
         drained.into_iter().for_each(|old| old.release_changes(source.consumer()));
         if !status.is_standby() && !checkpoint.is_drained && !self.without_source {
             promotion.stop_returned().context("the standby is open, but the old source answers and was not stopped")?;
+        }
+        Ok(())
+    }
+
+    /// Nothing says where its source is, or which time it holds, but its data may be all that is left.
+    fn open_forgotten(
+        &self,
+        to: &Deployment,
+        client: &mut Client,
+        source: Option<Source>,
+        held: Option<Checkpoint>,
+    ) -> Result<()> {
+        ensure!(
+            self.accept_data_loss && self.without_source,
+            "the standby's catalog was vouched for, and has forgotten what it holds. Let `waybill standby follow` copy it again, or give \
+             --accept-data-loss and --without-source; nothing was changed"
+        );
+        let standby = &mut Standby::join(to, 0, fence_follower(client, ModeKind::Promoting)?)?;
+        let now = standby.client.cluster_time()?;
+        standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": now})?;
+        // The follower may have finished a copy just before it was fenced.
+        let is_as_seen = read_record::<Checkpoint>(&mut standby.client, CHECKPOINT)?.is_some() == held.is_some();
+        ensure!(is_as_seen, "the standby has NOT been opened; run this again");
+        standby.forget(CHECKPOINT, |_| false)?;
+        source.iter().try_for_each(|source| drop_parts(&mut standby.client, source))?;
+        ModeChange::new(ModeKind::Writable, standby.serial).make(client)?;
+        match self.json {
+            true => println!("{}", json!({"state": "promoted", "drained": false, "time": null, "cluster_time": null})),
+            false => println!("Promoted, at an unknown time. See that no client reaches the old source again"),
         }
         Ok(())
     }
@@ -244,6 +280,10 @@ impl Promotion<'_> {
             Follower { from, to, source, pace, goal, accepts_source_loss: false, stop_serial, kind, serial };
         follower.run().map(|()| follower.serial)
     }
+}
+
+fn has_forgotten_its_copy(client: &mut Client) -> Result<bool> {
+    Ok(holds_data(client)? && count_damage(client)? != 0)
 }
 
 /// A change of mode may use a group's reserve, and a round may bring some groups nothing, so neither shows this.

@@ -87,8 +87,13 @@ pub(super) fn restate(standby: &mut Standby, source: &Source) -> Result<()> {
 pub(super) fn is_source_whole(standby: &mut Standby, held: Option<&Checkpoint>, now: Damage) -> Result<bool> {
     Ok(match held {
         Some(held) => held.damage.source == now.source,
-        None => now.source == 0 || any_collection(&mut standby.client, |database| database != STAGING)?.is_none(),
+        None => now.source == 0 || !holds_data(&mut standby.client)?,
     })
+}
+
+/// Other than the parts of a copy that is under way.
+pub(super) fn holds_data(client: &mut Client) -> Result<bool> {
+    Ok(any_collection(client, |database| database != STAGING)?.is_some())
 }
 
 fn any_collection(client: &mut Client, counts: impl Fn(&str) -> bool) -> Result<Option<String>> {
