@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from drills.launcher import REPOSITORY, WAYBILL
 
 SCRIPTS = REPOSITORY / "tests/bugs"
-PORTS_EACH = 20
+PORTS_EACH = 100
 SECONDS_EACH = 420
 
 
