@@ -34,9 +34,9 @@ check: test-tools
 	scripts/lint-python
 	$(CARGO) test --locked --workspace --exclude waybill-sim --exclude waybill-model --exclude waybill-fuzz --quiet
 
-# RocksDB and the release build leave cores idle, so they run beside the installing of test tools and the checks that need no server.
+# RocksDB, the release build and that of the last release leave cores idle, so they run beside the installing of test tools and the checks that need no server.
 test: build-tools
-	$(MAKE) build & $(MAKE) lint test-rust; checked=$$?; wait $$! && exit $$checked
+	($(MAKE) build && { scripts/earlier-release 0.5.0 || [ $$? = 3 ]; }) & $(MAKE) lint test-rust; checked=$$?; wait $$! && exit $$checked
 	$(MAKE) test-drivers test-pymongo-suite test-open-bugs
 
 lint: test-tools

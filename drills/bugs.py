@@ -21,6 +21,8 @@ from drills.launcher import REPOSITORY, WAYBILL
 SCRIPTS = REPOSITORY / "tests/bugs"
 PORTS_EACH = 100
 SECONDS_EACH = 420
+# For each note in list.txt that asks for an earlier release: that release, and the variable that names its build to a script.
+RELEASES = {"upgrade": ("0.3.0", "WAYBILL_OLD"), "former": ("0.4.0", "WAYBILL_FORMER"), "rolling": ("0.5.0", "WAYBILL_LAST")}
 
 
 class Verdict(enum.Enum):
@@ -60,6 +62,8 @@ class Bug:
         environment = os.environ | {"WAYBILL_PORT": str(port), "WAYBILL_REPO": str(REPOSITORY), "MONGODB_BIN": programs[0]}
         environment["PATH"] = os.pathsep.join([environment["PATH"], *programs])
         environment["PYTHONPATH"] = str(SCRIPTS / "support")
+        for release, variable in (RELEASES[note] for note in self.notes & RELEASES.keys()):
+            environment[variable] = environment.get(variable) or earlier_release(release)
         (script,) = SCRIPTS.glob(f"*/{self.name}.py")
         command = [sys.executable, script, WAYBILL]
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
@@ -73,6 +77,10 @@ class Bug:
         # Python also exits 1 when a script cannot start, which says nothing about its bug.
         is_verdict = last_line.startswith(("BUG: ", "OK: ")) and process.returncode in (0, 1)
         return Verdict(process.returncode) if is_verdict else Verdict.UNKNOWN, last_line
+
+
+def earlier_release(version: str) -> str:
+    return subprocess.check_output([REPOSITORY / "scripts/earlier-release", version], text=True).strip()
 
 
 def main() -> int:

@@ -67,6 +67,14 @@ def test_a_transaction_reads_one_snapshot_in_every_group(sharded, keys, session)
         assert sorted(ids(sharded.find(batch_size=1, session=session))) == sorted(keys)
 
 
+def test_a_write_to_the_groups_that_it_has_not_used_reruns_no_transaction(sharded, keys, session):
+    with session.start_transaction(ReadConcern("snapshot")):
+        assert balances(sharded, keys[:1], session) == [100]
+        for key in keys[1:]:
+            sharded.update_one({"_id": key}, {"$inc": {"n": 1}})
+        assert balances(sharded, keys, session) in ([100, 100, 100], [100, 101, 100], [100, 101, 101])
+
+
 def test_a_group_that_is_first_used_after_a_write_shows_the_snapshot_or_reruns_the_transaction(sharded, keys, session):
     """Only an early freshness probe, which may be late or left out, shows that the write came after the transaction began."""
     session.start_transaction(ReadConcern("snapshot"))

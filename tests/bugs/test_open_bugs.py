@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import warnings
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from drills.launcher import REPOSITORY
 FIRST_PORT = 27100
 MEMORY_GIB = 24
 STAGINGS_MAX = 3
+NO_HISTORY = 3
 KINDS_OF_ANSWERS = {"Lost data", "Wrong answers", "One ID, one fate", "Security"}
 
 
@@ -29,9 +31,10 @@ def require_gone(bug):
         pytest.skip("needs root and loop devices")
     if "memory" in bug.notes and free_gib() < MEMORY_GIB:
         pytest.skip(f"needs {MEMORY_GIB} GiB of free memory")
-    for note, release, variable in ("upgrade", "0.3.0", "WAYBILL_OLD"), ("rolling", "0.4.0", "WAYBILL_LAST"):
-        if note in bug.notes and variable not in os.environ:
-            pytest.skip(f"needs a build of {release}, in {variable}")
+    if bug.notes & {"upgrade", "former"}:
+        pytest.skip(f"needs a release before the last: make drill NAME=bugs ARGS={bug.name}")
+    if "rolling" in bug.notes and subprocess.run([REPOSITORY / "scripts/earlier-release", "0.5.0"]).returncode == NO_HISTORY:
+        pytest.skip("needs the last release, which this checkout's history lacks")
     if "alone" in bug.notes:
         pytest.skip(f"needs the machine to itself: make drill NAME=bugs ARGS={bug.name}")
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
@@ -57,7 +60,7 @@ def open_bugs(are_certain):
 
 def fixed_bugs():
     fixed = [bug for bug in Bug.all() if bug.state is State.FIXED and not bug.notes & {"timing", "slow"}]
-    return [bug for bug in fixed if bug.kind in KINDS_OF_ANSWERS or "kept" in bug.notes]
+    return [bug for bug in fixed if bug.kind in KINDS_OF_ANSWERS or bug.notes & {"kept", "rolling"}]
 
 
 @pytest.mark.timeout(STAGINGS_MAX * SECONDS_EACH + 120)

@@ -7,7 +7,7 @@ all that refuses duplicates. The control upgrades both routers.
 Promises broken: P22 (a change happens as its answer says) and P122.
 
 Cause: `finish_build` in crates/router/src/ddl/indexes.rs returns success once the entry has any index with the trial's id, without looking at its subject.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 from _cluster import paused, require, run
 from _outages import through
 from _plans import IS_CONTROL, converting, indexes

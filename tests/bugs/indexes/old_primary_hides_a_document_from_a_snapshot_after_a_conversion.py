@@ -6,7 +6,7 @@ same query in that session then finds one. The control upgrades nothing.
 Promises broken: P13, P14 and P122.
 
 Cause: `make_unique` in crates/router/src/ddl/unique.rs changes the index in place under no version gate, and a primary of 0.3.0 has no `unique_since`.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 from _cluster import run
 from _outages import through
 from _plans import IS_CONTROL, ids

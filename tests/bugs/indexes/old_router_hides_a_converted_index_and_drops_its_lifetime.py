@@ -6,7 +6,7 @@ queries scan and hints fail, and it has no `expireAfterSeconds`, so nothing expi
 Promises broken: P122, P76 and P22.
 
 Cause: the trial (crates/catalog/src/conversion.rs) is stored as `NAME.conversion`, hidden and with no lifetime. Release 0.3.0 takes it for its own copy, swaps the names, and drops the original.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 import os
 import signal
 

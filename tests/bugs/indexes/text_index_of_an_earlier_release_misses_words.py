@@ -3,7 +3,7 @@
 0.3.0 did not part words at a soft hyphen or a katakana middle dot, and an index keeps the rules that made it. `finalize` should build it again while it serves.
 Here clients write and search throughout, and a primary is killed during the build. A partial index with a geospatial filter, and a capped collection's, are rebuilt beside it.
 
-WAYBILL_OLD names 0.3.0, and WAYBILL_LAST 0.4.0. With CONTROL=1 the words have spaces between them."""
+WAYBILL_OLD names 0.3.0, and WAYBILL_FORMER 0.4.0. With CONTROL=1 the words have spaces between them."""
 import itertools
 import os
 import threading
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pymongo.errors import OperationFailure
 
 from _cluster import BINARY, require, run
-from _upgrades import LAST, old_cluster
+from _upgrades import FORMER, old_cluster, stop_and_start
 
 COUNT, PLAN_KILLED = 60_000, 175
 JOINED = "frozen herring" if os.environ.get("CONTROL") == "1" else "frozen\u30fbherring"
@@ -43,7 +43,7 @@ def write_and_search(claims, stop):
 
 
 def finding():
-    assert LAST, "WAYBILL_LAST must name a build of 0.4.0"
+    assert FORMER, "WAYBILL_FORMER must name a build of 0.4.0"
     with old_cluster(groups=2, cache_mib=64) as cluster, ThreadPoolExecutor(2) as pool:
         client, stop = cluster.client(), threading.Event()
         claims, scans = client.freight.claims, client.freight.create_collection("scans", capped=True, size=1 << 20)
@@ -53,10 +53,11 @@ def finding():
         claims.create_index("lanes", partialFilterExpression=MEETS, **{"global": True})
         scans.insert_many({"_id": id, "bay": 1} for id in "kcta")
         scans.create_index("bay")
-        for cluster.binary in LAST, BINARY:
-            cluster.cli("restart")
-            if cluster.binary == LAST:
-                cluster.cli("finalize")
+        cluster.binary = FORMER
+        cluster.cli("restart")
+        cluster.cli("finalize")
+        cluster.binary = BINARY
+        stop_and_start(cluster)
         listed = claims.index_information()
         load = pool.submit(write_and_search, claims, stop)
         try:

@@ -5,7 +5,7 @@ Nor can it be updated in place. With CONTROL=1 it is 19 bytes shorter.
 Promise broken: P122 (docs/operate/upgrading.md): an upgrade can be undone, and "fixes and features that need the new format wait" for `finalize`.
 
 Cause: `Cap::fits_without_position`, in crates/document/src/capped.rs, lets a stored document pass the last release's limit, and has no version gate.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 import os
 import subprocess
 

@@ -9,7 +9,7 @@ Promise: P122. Until you finalise, "nothing is stored or sent that the older bui
 Cause: geometry is now charged differently, so a polygon may have about 50,000 vertices rather than 15,000. The larger limit does not wait for the cluster's version.
 
 With CONTROL=1 the polygon has 5,000 vertices.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names.
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names.
 """
 import math
 import os

@@ -8,7 +8,7 @@ Promise broken: P122 (docs/operate/upgrading.md): until `finalize`, "nothing is 
 Cause: `VersionGate::LARGE_SHAPES` is asked only for a document's index keys. A stored filter is parsed as a query, for which `polygon`, in
 crates/document/src/geo/geojson.rs, notes no `former_work`, and neither `create`, `collMod` nor `createIndexes` asks what format 30 would charge.
 It is a variation of `undone_upgrade_leaves_a_polygon_that_stops_queries_and_backups`. 0.3.0 alone refuses both definitions.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 import math
 import os
 import subprocess

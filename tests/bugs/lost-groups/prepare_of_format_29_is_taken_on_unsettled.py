@@ -1,7 +1,7 @@
 """A cluster of format 29 opens with transactions still prepared. If one of their groups is then lost, what it had refused commits in the rest.
 
 The recorded cluster of tests/format_29 has one that must commit and one that must abort. This build must refuse it, also after the nodes that
-hold neither have been started. 0.4.0, which WAYBILL_LAST names, must then settle both, and this build must open all that it leaves.
+hold neither have been started. 0.4.0, which WAYBILL_FORMER names, must then settle both, and this build must open all that it leaves.
 
 Cause: the others cannot tell such a transaction from one that was acknowledged, and only the manual said to let them settle first.
 """
@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from _cluster import BINARY, ClusterError, require, run
-from _upgrades import LAST
+from _upgrades import FORMER
 
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 from harness import status
@@ -21,7 +21,7 @@ from test_stored_formats import expected_of, unpacked
 
 
 def finding():
-    assert LAST, "WAYBILL_LAST must name a build of 0.4.0"
+    assert FORMER, "WAYBILL_FORMER must name a build of 0.4.0"
     os.environ["WAYBILL_ADMIN_PASSWORD"] = ADMIN["password"]
     expected = expected_of(fixture_of(29))
     with tempfile.TemporaryDirectory(prefix="finding-") as directory, unpacked(fixture_of(29), PORTS[29], Path(directory)) as cluster:
@@ -36,7 +36,7 @@ def finding():
             return True, f"members of {sorted(started - {'catalog'})} started with prepares of format 29"
         cluster.down()
 
-        cluster.binary = LAST
+        cluster.binary = FORMER
         cluster.run("up", "--detach")
         require(lambda: all(node.get("prepared") == 0 for node in cluster.processes(kind="node")), "0.4.0 to settle them")
         cluster.down()

@@ -8,7 +8,7 @@ Promise: P122, that finalising cannot be undone (docs/operate/upgrading.md).
 Cause: `reconcile_in` (crates/router/src/ddl/vouching/mod.rs) did not look at the version.
 
 With CONTROL=1 the copies are from after `finalize`.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names.
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names.
 """
 import os
 import shutil

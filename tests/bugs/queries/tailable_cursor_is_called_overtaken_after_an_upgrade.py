@@ -7,7 +7,7 @@ Promises broken: P93 (it "fails if the cap overtakes it"), and P122.
 
 Cause: `Tail::next`, in crates/router/src/read/tail.rs, asks whether the gate is open when it meets the document. It should have been
 open when the collection was found empty: an old node's first position may be even.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 import os
 
 import pymongo

@@ -7,7 +7,7 @@ Promises broken: P40 (not even the catalog's election delays a request for other
 
 Cause: `Tail::next`, in crates/router/src/read/tail.rs, asks `is_open(FIRST_POSITIONS)` if the first document's position is even, as
 half of an old node's are. Until `finalize`, that reads the catalog every time.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names."""
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names."""
 import os
 
 import pymongo

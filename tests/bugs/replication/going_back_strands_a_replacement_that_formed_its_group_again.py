@@ -7,7 +7,7 @@ Promise: docs/operate/upgrading.md: until you finalise, nothing is stored that t
 Cause: the new membership does not name the node, and only this build knows the file `replacement.ADDRESS` (server/src/node/disk.rs). The last release takes it for a replacement on a member's directory.
 
 With CONTROL=1 no member has been replaced.
-No build runs beside 0.3.0 any more, so the old release here is 0.4.0, which WAYBILL_LAST names.
+No build runs beside 0.3.0 any more, so the old release here is the last, which WAYBILL_LAST names.
 """
 import shutil
 

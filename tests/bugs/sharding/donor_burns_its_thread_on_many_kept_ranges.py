@@ -8,7 +8,7 @@ Promise: a member that is down costs a donor only space and covered queries (doc
 Cause: every 100 ms `KeptRanges::review` (crates/shard/src/migration/kept.rs) calls `is_readable` for each kept range, and that filters all of the ownership's
 starts. `review_due` is counted from the review's beginning, so one that takes over 100 ms runs again at once. `continue_sweeps` has a like square, in `contains`.
 
-Only 0.4.0 still keeps ranges, so it makes the moves, and the donor is then upgraded.
+Only 0.4.0 still keeps ranges, so it makes the moves, and the cluster is then upgraded.
 
 With CONTROL=1 no member is down.
 """
@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from _cluster import run, shard_by_range
 from _disks import IS_CONTROL
 from _members import kill, roles
-from _upgrades import last_cluster
+from _upgrades import former_cluster, stop_and_start
 
 MOVES = int(os.environ.get("MOVES", "1000"))
 SHARE_MAX = 0.07
@@ -31,7 +31,7 @@ def cpu_seconds(pid):
 
 
 def finding():
-    with last_cluster(groups=2, cache_mib=64) as cluster:
+    with former_cluster(groups=2, cache_mib=64) as cluster:
         client = cluster.client()
         shard_by_range(client, "freight.pallets", "_id", 10**6)
         client.freight.pallets.insert_many({"_id": number} for number in range(2 * MOVES))
@@ -43,9 +43,7 @@ def finding():
 
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(move, range(0, 2 * MOVES, 2)))
-        for node in cluster.nodes("g0"):
-            kill(cluster, node)
-            cluster.cli("start", node["name"])
+        stop_and_start(cluster)
         pid, shares = cluster.primary("g0")["pid"], []
         for _ in range(4):
             before = cpu_seconds(pid)
