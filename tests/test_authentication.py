@@ -348,6 +348,31 @@ def test_a_transaction_belongs_to_its_user(client, db, user):
         status(bob, named)
 
 
+@pytest.mark.parametrize("names", ["user", "asStored", "nobody"])
+def test_the_id_that_current_op_shows_settles_its_transaction(client, db, user, names):
+    alice = user("readWrite")
+    with alice.start_session() as session:
+        session.start_transaction()
+        alice[db.name].things.insert_one({}, session=session)
+        idle = [{"$currentOp": {"idleSessions": True}}, {"$match": {"type": "idleSession"}}]
+        [listed] = alice.admin.aggregate(idle)
+        whose = {"user": {"user": {"user": alice.user_name, "db": db.name}}, "asStored": {"asStored": True}, "nobody": {}}[names]
+        shown = {"sessionId": listed["lsid"], "transactionNumber": Int64(listed["transaction"]["parameters"]["txnNumber"])}
+        assert status(client, shown | whose) == "aborted"
+        with fails(251, TRANSIENT):
+            session.commit_transaction()
+
+
+def test_a_user_who_never_existed_has_no_status_and_a_dropped_one_keeps_it(client, db, user):
+    alice = user("readWrite")
+    committed, aborted = (bill(alice, db, commits) for commits in (True, False))
+    with fails(11):
+        status(client, committed | {"user": {"user": alice.user_name, "db": "admin"}})
+    db.command("dropUser", alice.user_name)
+    named = {"user": {"user": alice.user_name, "db": db.name}}
+    assert [status(client, it | named) for it in (committed, aborted)] == ["committed", "aborted"]
+
+
 def bill(client, db, commits=True, session=None):
     """The ID of one transaction, on a new session unless one is given."""
     session = session or client.start_session()

@@ -14,6 +14,7 @@ use waybill_document::Code;
 use waybill_protocol::{SessionId, TransactionId, request};
 
 use super::Access;
+use super::users::not_found;
 use crate::commit::{RecoveryToken, Status};
 use crate::error::{Cause, Result};
 use crate::replays::Inquiry;
@@ -68,6 +69,24 @@ impl Access {
         token: Option<RecoveryToken>,
     ) -> Result<Status> {
         if asker.settles { self.transaction_status(id, token).await } else { self.look_at_transaction(id).await }
+    }
+
+    /// For the `status` of a named user's `session`, which has not committed. If the name is misspelt, that says nothing of the
+    /// transaction that was meant. A user who has been dropped is known by having used the session.
+    pub async fn unless_user_is_unknown(
+        &self,
+        status: Status,
+        inquiry: &Inquiry,
+        session: SessionId,
+    ) -> Result<Status> {
+        let Some(name) = inquiry.user.as_deref() else { return Ok(status) };
+        let check = async {
+            let is_known = self.read_user(name).await?.is_some()
+                || self.used_as(inquiry.given.session).await?.contains(&session)
+                || self.backup_speaks_for_user(inquiry).await?;
+            if is_known { Ok(status) } else { Err(not_found(name)) }
+        };
+        Ok(self.unless_electing(check).await?.unwrap_or(Status::Pending))
     }
 
     /// As `used_as`. If there are none, the ID's first statement may yet come from any user. "Aborted" would then be true only

@@ -175,6 +175,6 @@ pub(crate) fn without_vacancies(mut filter: RawDocumentBuf) -> RawDocumentBuf {
     filter
 }
 
-fn not_found(name: &UserName) -> Cause {
+pub(super) fn not_found(name: &UserName) -> Cause {
     Cause::new(Code::UserNotFound, format!("User {name} not found"))
 }

@@ -119,6 +119,11 @@ impl Replays {
             || self.own_among(&found, inquiry).await?.is_some())
     }
 
+    /// Whether a restored backup has the inquiry's session as its user's.
+    pub(crate) async fn backup_speaks_for_user(&self, inquiry: &Inquiry) -> Result<bool, Cause> {
+        Ok(self.own_among(&self.find_namesakes(inquiry).await?, inquiry).await?.is_some())
+    }
+
     /// What was found of the session that is the user's own, if any is.
     async fn own_among(
         &self,

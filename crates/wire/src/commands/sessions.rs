@@ -100,6 +100,7 @@ fn is_committed(status: Status, if_pending: Advice) -> Result<bool> {
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
     let mut whose = call.connection.user_name();
+    let mut is_anothers = false;
     let named = match call.arguments.optional("user")? {
         // As `clusterStatus` shows it. That may be anyone's, and cannot be turned back into the ID that its client used.
         None if call.arguments.optional("asStored")? == Some(true) => {
@@ -109,8 +110,9 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
         None => None,
         Some(user) => match &named_owners(call, user).await?[..] {
             [(name, owner)] => {
-                whose = Some(name.clone().into());
-                Some(owner.session(given))
+                is_anothers = whose.replace(name.clone().into()).as_deref() != Some(name);
+                // `currentOp` and `clusterStatus` show an open transaction's session as it is stored, with its user's tag.
+                Some(if owner.owns(given) { given } else { owner.session(given) })
             }
             _ => return Err(Error::new(Code::BadValue, "name one user").into()),
         },
@@ -145,6 +147,9 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     };
     let status = match here {
         Ok(here @ (Status::Aborted | Status::Unsettled)) => match Box::pin(worker.restored_status(&inquiry)).await? {
+            Status::Aborted if is_anothers => {
+                Box::pin(worker.unless_user_is_unknown(here, &inquiry, id.session)).await?
+            }
             Status::Aborted => here,
             restored => restored,
         },
