@@ -60,7 +60,6 @@ class Write:
     told: str | None = None
     began: float = dataclasses.field(default_factory=time.time)
     ended: float = float("inf")
-    is_transaction: bool = False
 
     @property
     def mark(self) -> str:
@@ -118,7 +117,6 @@ def transact(client: Client, session: ClientSession, dice: random.Random, write:
     """Crates share `_id`s and change their shard keys. Names are equal by their collation."""
     shop, site = client.shop, dice.randrange(SITES)
     session.start_transaction()
-    write.is_transaction = True
     shop.marks.insert_one({"_id": write.mark}, session=session)
     for _ in range(dice.randrange(3)):
         crate = {"_id": dice.randrange(CRATES)}
@@ -511,9 +509,7 @@ class Story:
                 elif moment.step == "live" and write.told not in (None, status):
                     is_true = False
                 else:
-                    # A loss puts only transactions in doubt, as docs/operate/disasters.md says.
-                    stays_committed = status == write.told == "committed" and not write.is_transaction and may_be_lost(write)
-                    is_true = stays_committed or (status == "committed") == (write.mark in marks)
+                    is_true = (status == "committed") == (write.mark in marks)
                 kind = status if is_true else f"WRONG {status}"
                 counts[kind] += 1
                 if not is_true and counts[kind] <= 3:

@@ -89,7 +89,7 @@ impl Outcomes<'_> {
         self.send_each(client, &rawdoc! {"lost": true}, has_blocks)
     }
 
-    /// Makes the outcome unknown of the transactions from before a loss that putting its documents back leaves in part: those
+    /// Makes the outcome unknown of the commits from before a loss that putting its documents back may not make whole: those
     /// that the backup lacks, or all if `leaves_some` of the documents. `lost_at` is the first loss since the backup.
     pub(super) fn mark_partial(self, client: &mut Client, lost_at: Timestamp, leaves_some: bool) -> Result<()> {
         if !leaves_some && self.are_of_this_cluster(client)? {

@@ -211,7 +211,7 @@ impl Admin {
         let mut operation = self.operation(Scope::Plain);
         // The index may have been dropped, or given a longer lifetime.
         operation.needs_same_definition = true;
-        let delete = pin!(operation.write_one(route, group, Statement { number: 0, change }));
+        let delete = pin!(operation.write_one(route, group, Statement { number: 0, change, digest: None }));
         match self.until(self.now().instant + LOCK_PATIENCE, delete).await.transpose()? {
             Some(StatementResult::Done { matched, .. }) => Ok(matched),
             Some(StatementResult::Failed(cause)) => Err(cause.into()),

@@ -311,12 +311,12 @@ impl Admin {
         })
     }
 
-    /// While some lost documents have not been put back, any transaction from before a loss may be here only in part.
+    /// While some lost documents have not been put back, any commit from before a loss may be here only in part, or not at all.
     pub(super) async fn surely_whole(&self, committed: &[Outcomes]) -> Result<Vec<Outcomes>, Cause> {
         let mut blocks = committed.to_vec();
         if !blocks.is_empty() && self.has_unrepaired_loss(None).await? {
             for block in &mut blocks {
-                *block = self.without_transactions_before_loss(block.clone()).await?;
+                *block = self.without_commits_before_loss(block.clone()).await?;
             }
         }
         Ok(blocks)

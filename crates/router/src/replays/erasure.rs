@@ -6,9 +6,9 @@
 //! The restore lists them in the catalog, among the restored outcomes, and then gives every group its count of those. A router
 //! asks some group for that count before it reports an earlier commit, so one that is cut off from the catalog learns of it too.
 //!
-//! The restore of a lost group leaves in part the transactions that wrote to it after the backup. A ledger does not say which groups
-//! a number wrote to either, so every transaction from between the backup and the loss is marked in the same way. One that leaves out
-//! some of what was lost marks the backup's own transactions too.
+//! The restore of a lost group lacks what was written to it, or moved to it, after the backup. A ledger does not say which keys a number
+//! wrote to either, so every transaction and retryable write from between the backup and the loss is marked in the same way. One that
+//! leaves out some of what was lost marks the backup's own commits too.
 //!
 //! A mark says when the harm was done. It is taken back only from the commits of an earlier backup that has been restored in full.
 
@@ -29,9 +29,9 @@ const GROUPS_ASKED: usize = 3;
 pub enum Erasure {
     /// All that its backup lacks.
     All,
-    /// Of those, the transactions from before a loss. The first loss since the backup was at this time.
+    /// Of those, the ones from before a loss. The first loss since the backup was at this time.
     BeforeLoss(Timestamp),
-    /// Every transaction from before a loss, since some of the lost documents are not being put back.
+    /// Every one from before a loss, since some of the lost documents are not being put back.
     AllBeforeLoss(Timestamp),
 }
 
@@ -85,11 +85,8 @@ impl Replays {
         for blocks in listings {
             let mut erased = Vec::new();
             for block in blocks.iter().map(|block| without(block, &spared)) {
-                erased.push(match erasure {
-                    Erasure::All => block,
-                    _ if was_restored => transactions_in(&block),
-                    _ => self.transactions_before_loss(block).await?,
-                });
+                let takes_all = erasure == Erasure::All || was_restored;
+                erased.push(if takes_all { block } else { self.commits_before_loss(block).await? });
             }
             self.store_mark(&erased, &erasure.describe(backup), time.0.cast_signed()).await?;
         }
@@ -157,21 +154,26 @@ impl Replays {
         removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)).collect()
     }
 
-    pub(crate) async fn without_transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
-        Ok(without(&block, &[self.transactions_before_loss(block.clone()).await?]))
+    pub(crate) async fn without_commits_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
+        Ok(without(&block, &[self.commits_before_loss(block.clone()).await?]))
     }
 
     /// A session's numbers run in order, so all beneath one that may precede the loss do too.
-    async fn transactions_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
+    async fn commits_before_loss(&self, block: Outcomes) -> Result<Outcomes, Cause> {
         let names = self.names_in_ledgers(block.session);
-        let mut bits = transactions_in(&block).bits.to_vec();
+        let mut bits = block.bits.to_vec();
         'search: for place in (0..8 * bits.len()).rev() {
             let (number, bit) = (block.first.saturating_add(place as u64), 1 << (place % 8));
             if bits[place / 8] & bit == 0 {
                 continue;
             }
             for &session in &names {
-                if self.recovery().may_be_transaction_before_loss(TransactionId { session, number }).await? {
+                let id = TransactionId { session, number };
+                let may_precede = match block.is_only_written(number) {
+                    true => self.recovery().may_precede_loss(id).await?,
+                    false => self.recovery().may_be_transaction_before_loss(id).await?,
+                };
+                if may_precede {
                     break 'search;
                 }
             }
@@ -207,10 +209,6 @@ impl Replays {
             }
         }
     }
-}
-
-fn transactions_in(block: &Outcomes) -> Outcomes {
-    without(block, &[Outcomes { bits: block.written.clone(), ..block.clone() }])
 }
 
 /// The numbers of `block` that none of `others` has. Those are in order.

@@ -145,6 +145,30 @@ fn a_repair_marks_the_restored_commits_that_it_does_not_put_back() {
 }
 
 #[test]
+fn a_repair_marks_the_retryable_writes_from_between_its_backup_and_the_loss() {
+    let mut cluster = Cluster::with_stock();
+    let write = |cluster: &mut Cluster, id: TransactionId| {
+        let mode = Mode::Retryable { number: id.number };
+        cluster.run(0, async move |it| it.in_mode(id.session, mode).write(add(0, 1)).await).unwrap();
+    };
+    write(&mut cluster, id(1));
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass(5000);
+    write(&mut cluster, id(2));
+    let repair = async move |it: Client| {
+        let (erasure, mut next) = (Erasure::BeforeLoss(it.worker.cluster_time()), Some(None));
+        while let Some(resume) = next {
+            next = it.begin().await?.admin().mark_erased_outcomes("monday", erasure, resume).await?.map(Some);
+        }
+        waybill_router::Result::<()>::Ok(())
+    };
+    cluster.run(1, repair).unwrap();
+    // Another group took it, but its range may have moved to the lost one since.
+    assert_eq!([1, 2].map(|it| confirm(&mut cluster, 2, id(it))), [Err(Code::OutcomeUnknown), Ok(Status::Committed)]);
+}
+
+#[test]
 fn a_backup_inherits_nothing_from_a_restore_after_its_time() {
     let mut cluster = Cluster::with_stock();
     commit(&mut cluster, id(1));

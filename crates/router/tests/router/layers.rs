@@ -101,7 +101,7 @@ const CALLS_INTO_RECOVERY: &[(&str, &[&str])] = &[
     ("operation/route.rs", &["epoch"]),
     ("read/keepalive.rs", &["time_before"]),
     ("read/scan.rs", &["note_catalog_time"]),
-    ("replays/erasure.rs", &["may_be_transaction_before_loss"]),
+    ("replays/erasure.rs", &["may_be_transaction_before_loss", "may_precede_loss"]),
     ("replays/put_back.rs", &["may_be_transaction_before_loss", "may_have_run_unseen", "refresh_loss_watermarks"]),
     (
         "transaction/aborts.rs",
