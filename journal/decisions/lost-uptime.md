@@ -29,5 +29,5 @@ A member that is over two seconds short removes its mark and starts itself afres
 
 **Costs.** A machine that is frozen for over two seconds, as by a slow live migration, pays what a reboot does. So do both peers of a machine whose raw clock leaps ahead. Each link between members carries two small messages a second each way.
 
-**What is left** is [among the limits](unavoidable.md#a-machine-is-restored-with-its-memory). Routers keep no sightings, so until a restored secondary meets a peer, it could confirm a deposed primary's read to one. That was not staged.
+**What is left** is [among the limits](unavoidable.md#a-machine-is-restored-with-its-memory). Routers keep no sightings, and [heed a secondary only while it has standing](../bugs/replication/bug-restored_secondary_confirms_a_deposed_primarys_read.md).
 No real hypervisor was tried: the script uses a time namespace. No model was needed, since to the protocol this is a reboot.

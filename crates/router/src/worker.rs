@@ -147,12 +147,12 @@ impl Worker {
 
     pub fn handle_link_up(&self, now: Now, node: NodeId) {
         self.driver().set_now(now);
-        self.driver().links().handle_link(now.instant, node, true);
+        self.driver().handle_link(node, true);
     }
 
     pub fn handle_link_down(&self, now: Now, node: NodeId) {
         self.driver().set_now(now);
-        self.driver().links().handle_link(now.instant, node, false);
+        self.driver().handle_link(node, false);
     }
 
     /// Fires the timers that are due, and runs tasks until all of them wait or have had their share.

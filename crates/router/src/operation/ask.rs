@@ -60,6 +60,11 @@ impl Operation {
         mut question: Question<'_>,
     ) -> Result<Page, Fault> {
         let Request::Read(read) = *request else { unreachable!("only a read is confirmed") };
+        if !question.is_heeded() {
+            let (_, page) = self.ask(route, group, read).await?;
+            question.note_confirmed(page.configuration);
+            return Ok(page);
+        }
         let (_, page) = self.ask(route, group, Read { reader_confirms: true, ..read.clone() }).await?;
         if !Rule::ConfirmPages.holds() || question.confirms(page.configuration).await {
             return Ok(page);

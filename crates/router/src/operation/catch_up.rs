@@ -88,11 +88,12 @@ impl Operation {
         write: Write,
     ) -> Result<(Write, Written), Fault> {
         let is_unheard = self.freshness().is_some_and(|(freshness, _)| freshness.answer(group).is_none());
-        let question = is_unheard.then(|| self.worker.ask_secondary(group)).flatten();
+        let mut question = is_unheard.then(|| self.worker.ask_secondary(group)).flatten();
+        let is_heeded = question.as_ref().is_some_and(|question| question.is_heeded());
         // A write can get past a stale route, where a probe only fails.
-        let probe = async { Ok(if question.is_none() { self.hear(route, group).await } else { Ok(None) }) };
+        let probe = async { Ok(if is_heeded { Ok(None) } else { self.hear(route, group).await }) };
         let (mut heard, (write, written)) = try_join(probe, self.ask_write(route, group, write)).await?;
-        if let Some(mut question) = question {
+        if let Some(question) = question.as_mut().filter(|_| is_heeded) {
             if question.confirms(written.configuration).await {
                 return Ok((write, written));
             }
@@ -100,6 +101,9 @@ impl Operation {
         }
         if heard?.is_none_or(|heard| heard.term > written.term) {
             return Err(conflict().into());
+        }
+        if let Some(question) = question.as_mut().filter(|_| !is_heeded) {
+            question.note_confirmed(written.configuration);
         }
         Ok((write, written))
     }

@@ -59,8 +59,13 @@ impl Driver<'_> {
         self.0.local().inspections.borrow_mut().handle_report(from, id, report);
     }
 
+    pub(crate) fn handle_link(&self, node: NodeId, up: bool) {
+        self.0.local().questions.borrow_mut().handle_link(node);
+        self.links().handle_link(self.0.now().instant, node, up);
+    }
+
     pub(crate) fn handle_configuration(&self, from: NodeId, id: RequestId, configuration: Option<Configuration>) {
-        self.0.local().questions.borrow_mut().handle_answer(from, id, configuration);
+        self.0.local().questions.borrow_mut().handle_answer(self.0.now().instant, from, id, configuration);
     }
 
     /// If so, the caller must `ping`.

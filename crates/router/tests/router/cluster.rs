@@ -73,6 +73,8 @@ pub(crate) struct Cluster {
     pub(crate) unbroken_work: usize,
     /// What every member reports. A cluster whose first group is added with an older one is not finalised.
     pub(crate) members_format: u32,
+    /// No majority confirms this group's primary any more, but it has not heard so.
+    pub(crate) deposed: Option<GroupId>,
 }
 
 struct Group {
@@ -82,6 +84,8 @@ struct Group {
     shard: Option<Shard>,
     term: Term,
     lead: Duration,
+    /// The others are stand-ins, which always say that the first leads.
+    members: u64,
 }
 
 pub(crate) struct Pending<T> {
@@ -131,6 +135,7 @@ impl Cluster {
             reaches_catalog: false,
             unbroken_work: 0,
             members_format: NEWEST_FORMAT,
+            deposed: None,
         };
         cluster.start_group(GroupId::CATALOG);
         for seed in 0..3 {
@@ -153,10 +158,15 @@ impl Cluster {
     }
 
     pub(crate) fn add_group(&mut self, group: u32) {
+        self.add_group_of(group, 1);
+    }
+
+    pub(crate) fn add_group_of(&mut self, group: u32, members: u64) {
         self.start_group(GroupId(group));
+        self.groups.get_mut(&GroupId(group)).unwrap().members = members;
         let name = format!("g{group}");
-        self.run(0, async move |client| client.begin().await?.ddl().add_group(&name, vec![name.clone()]).await)
-            .unwrap();
+        let addresses = [name.clone()].into_iter().chain((1..members).map(|it| format!("{name}-{it}"))).collect();
+        self.run(0, async move |client| client.begin().await?.ddl().add_group(&name, addresses).await).unwrap();
     }
 
     /// Its nodes are wiped and started as a new group, at the same addresses.
@@ -174,7 +184,9 @@ impl Cluster {
         self.form_again(id);
         move |cluster| {
             cluster.workers.iter().flatten().for_each(|worker| worker.handle_link_down(cluster.now, node(id)));
-            cluster.groups.insert(id, Group { group_incarnation, store, shard: None, term, lead: Duration::ZERO });
+            cluster
+                .groups
+                .insert(id, Group { group_incarnation, store, shard: None, term, lead: Duration::ZERO, members: 1 });
             cluster.elect(id);
             cluster.workers.iter().flatten().for_each(|worker| worker.handle_link_up(cluster.now, node(id)));
         }
@@ -193,6 +205,7 @@ impl Cluster {
             shard: None,
             term: Term(0),
             lead: Duration::ZERO,
+            members: 1,
         };
         self.groups.insert(id, group);
         self.elect(id);
@@ -213,7 +226,7 @@ impl Cluster {
         let write = Write {
             collection: collection.route().reference(GroupId::CATALOG),
             scope: WriteScope::Alone { id: crate::client::id(9), floor: Timestamp::ZERO },
-            statements: vec![Statement { number: 0, change }],
+            statements: vec![Statement { number: 0, change, digest: None }],
             ordered: true,
             unvalidated: false,
             may_use_reserve: false,
@@ -454,12 +467,15 @@ impl Cluster {
         worker.drain_effects_within(has_room, |effect| match effect {
             Effect::Dial { group, .. } => dialled.push(group),
             Effect::HangUp { .. } => {}
-            Effect::Send { to, message, .. } => sent.push((to.group, message.clone())),
+            Effect::Send { to, message, .. } => sent.push((to, message.clone())),
         });
         for group in dialled.into_iter().filter(|group| self.groups.contains_key(group)) {
-            worker.handle_link_up(self.now, node(group));
+            for member in (1..=self.groups[&group].members).map(MemberId) {
+                worker.handle_link_up(self.now, NodeId { group, member });
+            }
         }
-        for (to, message) in sent {
+        for (addressee, message) in sent {
+            let to = addressee.group;
             let group = self.groups.get_mut(&to).unwrap();
             let (now, leadership) = (group.local(self.now), group.leadership());
             if let RouterMessage::Inspect { id, .. } = message {
@@ -468,9 +484,16 @@ impl Cluster {
                     bson::rawdoc! { "required_format": format, "newest_format": format, "routers_format": format };
                 worker.handle_message(
                     self.now,
-                    node(to),
+                    if group.members > 1 { addressee } else { node(to) },
                     NodeMessage::Report { id, report: report.into_bytes().into() },
                 );
+            }
+            if group.members > 1 && addressee.member != MEMBER {
+                group
+                    .answer_as_secondary(&message)
+                    .into_iter()
+                    .for_each(|it| worker.handle_message(self.now, addressee, it));
+                continue;
             }
             let Some(shard) = &mut group.shard else { continue };
             let unwrapped = as_request(&message);
@@ -556,10 +579,13 @@ impl Cluster {
                 shard.handle_committed(number);
                 shard.handle_applied(number);
             }
-            if let Some(round) = shard.take_confirmation() {
+            if let Some(round) = shard.take_confirmation().filter(|_| self.deposed != Some(from)) {
                 shard.handle_confirmed(round);
             }
-            while let Some((link, message)) = shard.poll_message() {
+            while let Some((link, mut message)) = shard.poll_message() {
+                if let NodeMessage::Reply { result: Ok(Reply::Page(page)), .. } = &mut message {
+                    page.configuration = (group.members > 1).then_some(Configuration(group.term.0));
+                }
                 let Some(router) = self.links.iter().position(|it| *it == link) else { continue };
                 if let NodeMessage::Reply { id, .. } = &message
                     && let Some(place) = self.doomed_replies.iter().position(|doomed| *doomed == (router, *id))
@@ -603,11 +629,25 @@ impl Group {
         }
     }
 
+    fn answer_as_secondary(&self, message: &RouterMessage) -> Option<NodeMessage> {
+        match *message {
+            RouterMessage::AskConfiguration { id } => {
+                Some(NodeMessage::Configuration { id, configuration: Some(Configuration(self.term.0)) })
+            }
+            RouterMessage::Ping { .. } => {
+                let (clock, wall, identity) =
+                    (Timestamp::ZERO, Timestamp::ZERO, Identity { is_primary: false, ..self.identity() });
+                Some(NodeMessage::Leadership { term: self.term, primary: Some(MEMBER), clock, wall, identity })
+            }
+            _ => None,
+        }
+    }
+
     fn identity(&self) -> Identity {
         let cluster = self.shard.as_ref().and_then(Shard::cluster);
         Identity {
             group_incarnation: Some(self.group_incarnation),
-            members: 1,
+            members: self.members as _,
             is_primary: self.shard.is_some(),
             cluster,
         }

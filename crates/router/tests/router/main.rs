@@ -63,6 +63,7 @@ mod replays;
 mod reruns;
 mod reservations;
 mod riders;
+mod secondaries;
 mod snapshots;
 mod spanning;
 mod streams;
