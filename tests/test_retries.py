@@ -1,5 +1,7 @@
 """What drivers send when they retry, replayed by hand: to the same router, to another, late, and twice at once."""
 
+import time
+
 import pytest
 from bson import DatetimeMS, Int64
 from harness import TRANSIENT, eventually, ids_by_group, shard, status
@@ -213,10 +215,19 @@ def test_no_match_in_a_missing_collection_is_final(cluster, db, query, made):
     assert db.late.find_one() == {"_id": 1, "n": 0}
 
 
-def timed_step(is_early):
-    """A `let` that fails from some date on. Moving that date stands for the time that passes between two copies."""
-    deadline = DatetimeMS(1 << 50 if is_early else 0)
-    return {"site": 7, "step": {"$toInt": {"$divide": [1, {"$cond": [{"$lt": ["$$NOW", deadline]}, 1, 0]}]}}}
+def before_a_deadline(db, routers, is_early, send_first):
+    """Calls `send_first` with a new session, and a `let` that can be evaluated only until a deadline if `is_early`, or else only after it.
+    Once that has passed, gives the session and what the call returned. A machine that is too slow for one deadline is given a later one."""
+    for margin_s in (1, 4, 16, 64):
+        session = Session(shard(db[f"accounts{margin_s}"]), routers)
+        deadline = time.time() + margin_s
+        is_in_time = {"$lt" if is_early else "$gte": ["$$NOW", DatetimeMS(int(1000 * deadline))]}
+        let = {"site": 7, "step": {"$toInt": {"$divide": [1, {"$cond": [is_in_time, 1, 0]}]}}}
+        sent = send_first(session, let)
+        if time.time() < deadline - 0.2:
+            break
+    time.sleep(max(0, deadline + 0.2 - time.time()))
+    return session, sent
 
 
 def answer(reply):
@@ -224,47 +235,57 @@ def answer(reply):
 
 
 @pytest.mark.parametrize("is_early", [True, False])
-def test_copies_agree_though_only_one_can_evaluate_its_let(session, is_early):
-    name, add = session.collection.name, [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
-    is_timed = {"$expr": {"$gt": ["$$step", 0]}}
-    filters = [{"_id": key} for key in session.keys] + [{"_id": session.keys[1], **is_timed}, is_timed]
-    commands = [{"update": name, "updates": [{"q": it, "u": add}]} for it in filters] + [
-        {"update": name, "updates": [{"q": it, "u": add} for it in filters], "ordered": False},
-        {"update": name, "updates": [{"q": {"_id": "new"}, "u": add, "upsert": True}]},
-        {"findAndModify": name, "query": filters[3], "update": add, "fields": {"n": 1, "site": "$$site"}},
-        {"delete": name, "deletes": [{"q": filters[3], "limit": 1}]},
-        {"update": "missing", "updates": [{"q": {}, "u": add}]},
-        {"update": "made", "updates": [{"q": {}, "u": add, "upsert": True}]},
-    ]
-
+def test_copies_agree_though_only_one_can_evaluate_its_let(db, routers, is_early):
     def stored():
-        return [list(session.collection.database[it].find(sort=[("_id", 1)])) for it in (name, "made")]
+        return [(name, it) for name in sorted(db.list_collection_names()) for it in db[name].find(sort=[("_id", 1)])]
 
-    for number, command in enumerate(commands, 1):
-        before = stored()
-        first = session.retryable({**command, "let": timed_step(is_early)}, number)
+    def send_first(session, let):
+        name, add = session.collection.name, [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
+        is_timed = {"$expr": {"$gt": ["$$step", 0]}}
+        filters = [{"_id": key} for key in session.keys] + [{"_id": session.keys[1], **is_timed}, is_timed]
+        commands = [{"update": name, "updates": [{"q": it, "u": add}]} for it in filters] + [
+            {"update": name, "updates": [{"q": it, "u": add} for it in filters], "ordered": False},
+            {"update": name, "updates": [{"q": {"_id": "new"}, "u": add, "upsert": True}]},
+            {"findAndModify": name, "query": filters[3], "update": add, "fields": {"n": 1, "site": "$$site"}},
+            {"delete": name, "deletes": [{"q": filters[3], "limit": 1}]},
+            {"update": "missing", "updates": [{"q": {}, "u": add}]},
+            {"update": f"made_for_{name}", "updates": [{"q": {}, "u": add, "upsert": True}]},
+        ]
+        sent = []
+        for command in commands:
+            body, before = {**command, "let": let, "lsid": new_session(), "txnNumber": Int64(1)}, stored()
+            sent.append((body, routers[0].command(db.name, body), stored() != before))
+        return sent
+
+    _, sent = before_a_deadline(db, routers, is_early, send_first)
+    after = stored()
+    for body, first, has_changed in sent:
         assert (first["ok"] == 1 and "writeErrors" not in first) == is_early, first
-        after = stored()
-        assert (after != before) == (is_early and "missing" not in command.values())
-        late = session.retryable({**command, "let": timed_step(not is_early)}, number, router=1)
-        assert answer(late) == answer(first) and stored() == after, command
+        assert has_changed == (is_early and "missing" not in body.values())
+        assert answer(routers[1].command(db.name, body)) == answer(first) and stored() == after, body
 
 
-def test_so_do_the_copies_of_a_bulk_write(session):
-    add = [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
-    for number, is_early in enumerate([True, False], 1):
-        ops = [{"insert": 0, "document": {"_id": f"new {number}"}}]
-        ops += [{"update": 0, "filter": {"_id": key}, "updateMods": add} for key in session.keys]
-        command = session.body({"bulkWrite": 1, "ops": ops, "nsInfo": [{"ns": session.collection.full_name}]}, number)
-        first = session.routers[0].command("admin", {**command, "let": timed_step(is_early)})
-        late = session.routers[1].command("admin", {**command, "let": timed_step(not is_early)})
-        assert answer(late) == answer(first) and first["nModified"] == 3 * is_early
-    assert session.balances() == [1, 1, 1]
+@pytest.mark.parametrize("is_early", [True, False])
+def test_so_do_the_copies_of_a_bulk_write(db, routers, is_early):
+    def send_first(session, let):
+        add = [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
+        ops = [{"insert": 0, "document": {"_id": "new"}}, *({"update": 0, "filter": {"_id": key}, "updateMods": add} for key in session.keys)]
+        body = session.body({"bulkWrite": 1, "ops": ops, "nsInfo": [{"ns": session.collection.full_name}], "let": let}, 1)
+        return body, routers[0].command("admin", body)
+
+    session, (body, first) = before_a_deadline(db, routers, is_early, send_first)
+    assert answer(routers[1].command("admin", body)) == answer(first) and first["nModified"] == 3 * is_early
+    assert session.balances() == [int(is_early)] * 3
 
 
-def test_a_retry_that_cannot_project_its_document_does_not_deny_the_write(session):
-    command = {"findAndModify": session.collection.name, "query": {"_id": session.keys[0]}, "update": {"$inc": {"n": 1}}}
-    command["fields"] = {"_id": 0, "step": "$$step"}
-    assert session.retryable({**command, "let": timed_step(True)})["value"] == {"step": 1}
-    assert session.retryable({**command, "let": timed_step(False)})["codeName"] == "OutcomeUnknown"
+def test_a_retry_that_cannot_project_its_document_does_not_deny_the_write(db, routers):
+    def send_first(session, let):
+        command = {"findAndModify": session.collection.name, "query": {"_id": session.keys[0]}, "update": {"$inc": {"n": 1}}}
+        command |= {"fields": {"_id": 0, "step": "$$step"}, "let": let}
+        return command, session.retryable(command)
+
+    session, (command, first) = before_a_deadline(db, routers, True, send_first)
+    retry = session.retryable(command)
+    assert first["value"] == {"step": 1}
+    assert retry["codeName"] == "OutcomeUnknown" and "has been applied" in retry["errmsg"], retry
     assert session.balances() == [1, 0, 0]

@@ -40,12 +40,16 @@ would stop a healthy group for another's election. [Two narrower fixes were trie
 ## A number is used twice while three claim replicas are down
 
 A transaction must commit while group C elects, so C does not hear of it. A write to C must be served while all the others elect. Two sides that must each serve alone cannot exclude each other.
-[Waiting was built](../bugs/retries/bug-retryable_write_takes_a_transactions_number.md), and the healthy group then took 0 of 4 ordinary inserts. No reply is false, and no stock driver reuses a number.
+[Waiting was built](../bugs/retries/bug-retryable_write_takes_a_transactions_number.md), and the healthy group then took 0 of 4 ordinary inserts. No reply is false.
+
+We used to add that no stock driver reuses a number. [Java's does](write-digests.md): a client `bulkWrite` that could not get a connection is retried under the session's last number, which may be a transaction's, and just after an outage.
+The argument does not rest on that, and the harm is small: the write is stored and acknowledged once, and the driver has already finished with the transaction. But a later status of that ID speaks of the write too.
 
 ## An aborted ID is sent again after its claim replicas are lost
 
 A router may say that an ID can never commit once claim replicas have refused it. If all that knew of it are lost, and the router that said it never reports, nothing that is left differs from a story in which the ID is new, and a new one must run. A statement that was merely late
 can be told by its old cluster time. One that a client sends afresh has a new time. To record each abort in every group would make it wait for any that is electing.
+Java's driver can send a new write under such a number, but no stock driver begins the transaction again.
 
 These six are [stated as limits](../../docs/reference/guarantees.md#limits-that-have-no-fix), and each keeps a test that shows it.
 

@@ -39,7 +39,7 @@ mod work;
 
 pub use capped::Cap;
 pub use collation::Collation;
-pub use digest::Digest;
+pub use digest::{Digest, unordered_hash};
 pub use error::{Code, Error, Result};
 pub use expression::may_be_random;
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};

@@ -11,7 +11,8 @@ type Shapes<'a> = BTreeSet<(&'a str, Vec<&'a str>)>;
 
 fn shapes(description: &str) -> Shapes<'_> {
     let mut all = Vec::<(_, Vec<_>)>::new();
-    for line in description.lines().filter(|line| !line.starts_with("== ")) {
+    // A field that is skipped has no bytes.
+    for line in description.lines().filter(|line| !line.starts_with("== ") && !line.ends_with(" serde(skip)")) {
         match (line.strip_prefix("    "), all.last_mut()) {
             (Some(part), Some((_, parts))) => parts.push(part),
             _ => all.push((line, Vec::new())),
@@ -92,6 +93,7 @@ mod tests {
     #[test]
     fn what_was_released_may_only_move_to_another_file() {
         assert_eq!(after("a.txt", "b.txt", ""), "");
+        assert_eq!(after("id: u8", "id: u8\n    cached: u8 serde(skip)", ""), "");
         for (old, new) in [
             ("id: u8", "id: u8\n    more: u8"),
             ("since: u64", "since: u64\n        more: u8"),

@@ -118,8 +118,8 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// Every copy of a retryable write claims its number as this, whichever router it reaches. No transaction has it.
-    pub const ANY_WRITE: Self = Self { router: RouterId(0), serial: u64::MAX };
+    /// A retryable write that gives no digest claims its number as this. No transaction has it.
+    pub const ANY_WRITE: Self = crate::WriteDigest::UNKNOWN.attempt();
 }
 
 #[cfg(test)]

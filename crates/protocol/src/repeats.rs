@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Change, Document, Statement, Target};
+use crate::{Change, Document, Statement, StatementDigest, Target};
 
 #[derive(Serialize, Deserialize)]
 enum Encoded<'a> {
@@ -19,10 +19,14 @@ enum Encoded<'a> {
         #[serde(deserialize_with = "crate::well_formed")]
         only: Document,
     },
+    Digested(Cow<'a, Statement>, StatementDigest),
 }
 
 pub(crate) fn serialize<S: Serializer>(statements: &[Statement], output: S) -> Result<S::Ok, S::Error> {
     output.collect_seq(statements.iter().enumerate().map(|(place, statement)| {
+        if let Some(digest) = statement.digest {
+            return Encoded::Digested(Cow::Borrowed(statement), digest);
+        }
         match statements[..place].last().and_then(|last| difference(&last.change, &statement.change)) {
             Some(only) => Encoded::Repeat { number: statement.number, only: only.clone() },
             None => Encoded::Whole(Cow::Borrowed(statement)),
@@ -36,9 +40,10 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Sta
     for statement in encoded {
         statements.push(match statement {
             Encoded::Whole(statement) => statement.into_owned(),
+            Encoded::Digested(statement, digest) => Statement { digest: Some(digest), ..statement.into_owned() },
             Encoded::Repeat { number, only } => {
                 let change = statements.last().and_then(|last| repeat(&last.change, only));
-                Statement { number, change: change.ok_or_else(|| D::Error::custom("nothing to repeat"))? }
+                Statement { number, change: change.ok_or_else(|| D::Error::custom("nothing to repeat"))?, digest: None }
             }
         });
     }

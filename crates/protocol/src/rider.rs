@@ -31,7 +31,7 @@ impl Rider {
     pub fn to_request(&self) -> Request {
         match self {
             Self::Decide(decide) => decide.clone().into(),
-            Self::Claim(id) => Claim::for_write(*id).into(),
+            Self::Claim(id) => Claim::for_write(*id, crate::WriteDigest::UNKNOWN).into(),
         }
     }
 }

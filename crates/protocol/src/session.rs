@@ -49,6 +49,10 @@ impl NameHash {
     pub fn of(namespace: &str) -> Self {
         Self(waybill_document::key::hash_scalar(RawBsonRef::String(namespace)) as u64)
     }
+
+    pub fn bits(self) -> u64 {
+        self.0
+    }
 }
 
 impl NameFilter {

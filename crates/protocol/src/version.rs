@@ -77,6 +77,8 @@ impl VersionGate {
     pub const ROUTER_ROSTER: Self = Self(33);
     /// The catalog's outcome log names the fences that have changed, for a standby to follow.
     pub const LOGGED_FENCES: Self = Self(33);
+    /// A retryable write's statements, its receipts and its claim have digests.
+    pub const WRITE_DIGESTS: Self = Self(33);
     #[cfg(feature = "next-format")]
     pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
 

@@ -89,7 +89,7 @@ impl Primary {
             wants_notice: false,
             deferred: Vec::new(),
         };
-        let statements = vec![Statement { number: 0, change }];
+        let statements = vec![Statement { number: 0, change, digest: None }];
         self.ask(Request::Write(Write {
             collection: self.collection,
             scope,

@@ -108,6 +108,13 @@ pub(crate) fn is_transient(code: Code) -> bool {
         )
 }
 
+/// No driver retries it. It cannot say that nothing was done: this may be a retry that its driver has changed, or a part of it may have run.
+pub(crate) fn number_reused() -> Cause {
+    let message =
+        "the write may or may not have been applied: its driver has sent other statements under the same txnNumber";
+    Cause::new(Code::OutcomeUnknown, message)
+}
+
 pub(crate) fn unexpected_reply() -> Cause {
     Cause::new(Code::InternalError, "a group's reply does not fit the request")
 }

@@ -1,5 +1,5 @@
 """A transaction commits while one group of three is down. That returns, the other two stop, and a retryable write is sent to it under
-the same session and number. Both take effect. No stock driver uses a number twice.
+the same session and number. Both take effect. Java's client `bulkWrite` can use a number twice.
 
 This breaks docs/reference/guarantees.md: "A number is for one run". The status itself never changes.
 

@@ -2,6 +2,8 @@
 
 Cause: the first write can match no shard key, so its receipt went to any group that answered, and an election sent the late copy
 to another (`receipt_home` in crates/router/src/write/op.rs)."""
+import time
+
 from bson import DatetimeMS
 
 from _by_hand import Session
@@ -10,9 +12,9 @@ from _late_messages import Background
 from _outages import electing, one_warehouse_each, through
 
 
-def batch(fails):
-    """Moving the date stands for the time that passes between two copies."""
-    step = {"$divide": [1, {"$cond": [{"$lt": ["$$NOW", DatetimeMS(0 if fails else 1 << 50)]}, 1, 0]}]}
+def batch(deadline):
+    """It fails until then."""
+    step = {"$divide": [1, {"$cond": [{"$lt": ["$$NOW", DatetimeMS(int(1000 * deadline))]}, 0, 1]}]}
     deletes = [{"q": {"warehouse": {"$in": []}}, "limit": 1}, {"q": {"warehouse": 1}, "limit": 1}]
     return {"delete": "pallets", "deletes": deletes, "let": {"step": step}}
 
@@ -24,10 +26,12 @@ def finding():
         client.freight.pallets.insert_one({"warehouse": 1})
         session = Session(cluster)
         session.gossip = {"$clusterTime": client.admin.command("ping")["$clusterTime"]}
-        first = session.numbered(0, "freight", batch(fails=True))
+        deadline = time.time() + 5
+        first = session.numbered(0, "freight", batch(deadline))
         assert [error["index"] for error in first.get("writeErrors", [])] == [0], first
+        time.sleep(max(0, deadline + 0.5 - time.time()))
         with electing(cluster, "g0"):
-            late = Background(lambda: session.numbered(0, "freight", batch(fails=False)))
+            late = Background(lambda: session.numbered(0, "freight", batch(deadline)))
             late.join(3)
         assert late.outcome()["ok"], late.outcome()
         deleted = 1 - client.freight.pallets.count_documents({})

@@ -14,6 +14,8 @@ impl Operations {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
     pub async fn begin(&self, context: Context) -> Result<Operation> {
         let mut operation = self.begin_beside_claim(context, None).await?;
+        let claimed = operation.limit.clone().apply(std::pin::pin!(operation.claim_unless_carried())).await;
+        claimed.map_err(|cause| operation.fail(cause))?;
         operation.await_first_claim().await?;
         Ok(operation)
     }

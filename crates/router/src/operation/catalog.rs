@@ -38,7 +38,8 @@ impl CatalogAccess for Routing {
                 operation.write_catalog_as(writer, collection, vec![change]).await?.pop()
             }
             _ => {
-                let (route, statement) = (self.routes().system(collection), Statement { number: 0, change });
+                let (route, statement) =
+                    (self.routes().system(collection), Statement { number: 0, change, digest: None });
                 Fault::unless_moved(operation.write_one(&route, GroupId::CATALOG, statement).await)?
             }
         };

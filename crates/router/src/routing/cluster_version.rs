@@ -20,8 +20,12 @@ impl Routing {
     pub(crate) async fn recent_cluster_version(&self) -> u32 {
         let (known, due) = (&self.process().cluster_version, &self.process().version_due);
         if known.load(Relaxed) < NEWEST_FORMAT && self.now().instant >= *lock(due) {
+            // A new cluster's version rises as its first group is added, and its first writes must not go by the old one.
+            let is_founded = !self.directory().groups().is_empty();
             self.unless_silent(&[GroupId::CATALOG], self.cluster_version()).await;
-            *lock(due) = self.now().instant + ASKING_PERIOD;
+            if is_founded {
+                *lock(due) = self.now().instant + ASKING_PERIOD;
+            }
         }
         known.load(Relaxed)
     }

@@ -124,6 +124,7 @@ impl ReadSet {
             StatementResult::Failed(_)
             | StatementResult::Refused(_)
             | StatementResult::Missed
+            | StatementResult::Bound(..)
             | StatementResult::TentativeMiss => {
                 return self.fix_snapshot();
             }

@@ -59,7 +59,7 @@ impl Operation {
         let mut holders = route.map(|route| route.entry().layout.receipt_holders()).unwrap_or_default();
         holders.retain(|&group| group != GroupId::CATALOG);
         let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
-        let (mut calls, mut kept) = (self.worker.call_each(&holders, |_| request.clone()), BTreeMap::new());
+        let (mut calls, mut kept) = (self.list_receipts(&holders, &request), BTreeMap::new());
         let mut refused = None;
         while let Some((_, answer)) = calls.next().await {
             let (receipts, refusal) = answer?;

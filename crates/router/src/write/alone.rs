@@ -36,7 +36,8 @@ impl Operation {
         id: Option<TransactionId>,
         ordered: bool,
     ) -> Result<Runs<RunResult>, Cause> {
-        let mut lent = None;
+        // Under a lent ID, the numbers are not the client's.
+        let (digests, mut lent) = (&id.map(|_| self.digests.clone()).unwrap_or_default(), None);
         let id = id.unwrap_or_else(|| lent.insert(self.worker.lend_id()).id);
         let needed = round.postings(route);
         let mut postings = needed.concat();
@@ -48,8 +49,9 @@ impl Operation {
         }
         let (this, runs) = (&*self, round.into_runs());
         this.settle_write_claim_unless_only(id, &Groups::from_iter(runs.iter().map(|(group, _)| *group))).await?;
-        let mut requests = runs.into_iter().zip(needed).map(|(run, needed)| async move {
+        let mut requests = runs.into_iter().zip(needed).map(|(mut run, needed)| async move {
             let (group, numbers) = (run.0, run.1.iter().map(|statement| statement.number).collect());
+            digests.attach(&mut run.1);
             let scope = this.scope_alone(id, group);
             let write = this.new_write(route, run, scope, ordered, &needed);
             let answer = match route.spanning_indexes() {
@@ -61,7 +63,11 @@ impl Operation {
                 Ok((write, written)) => rarely(|| this.post_and_go_on(route, group, write, written)).await,
                 Err(fault) => Err(fault),
             };
-            Ok::<_, Cause>(RunResult::new(group, numbers, Fault::unless_moved(written)?, false))
+            let mut run = RunResult::new(group, numbers, Fault::unless_moved(written)?, false);
+            for (&number, result) in run.numbers.iter().zip(run.results.iter_mut().flatten()) {
+                digests.open(number, result)?;
+            }
+            Ok::<_, Cause>(run)
         });
         let runs = match requests.len() {
             // Only while `Rule::PostBeforeInserting` is switched off.

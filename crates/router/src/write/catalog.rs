@@ -22,7 +22,7 @@ impl Operation {
         self.worker.learn_of_restores().await?;
         self.refuse_replay().await?;
         let (route, mut round) = (self.worker.routes().system(collection), Round::default());
-        round.push(GroupId::CATALOG, Statement { number: self.statements, change }, 0);
+        round.push(GroupId::CATALOG, Statement { number: self.statements, change, digest: None }, 0);
         self.statements += 1;
         let run = Box::pin(self.send_round(&route, round, self.retryable_id(), true)).await?.pop();
         Applied::from_result(run.and_then(|run| run.results?.pop()).ok_or_else(unexpected_reply)?)

@@ -244,7 +244,11 @@ impl Operation {
         let (target, is_ahead) = (Target { query: Query { sort: None, ..query.clone() }, only: None }, ahead.is_some());
         let mut round = Round::default();
         for &group in groups {
-            round.push(group, Statement { number: 0, change: Change::Lock { target: target.clone(), limit } }, 0);
+            round.push(
+                group,
+                Statement { number: 0, change: Change::Lock { target: target.clone(), limit }, digest: None },
+                0,
+            );
         }
         let runs = self.send_in_transaction(route, round, ahead, true).await?;
         if runs.iter().any(|run| run.results.is_none()) {

@@ -319,7 +319,11 @@ impl ManyWrite<'_> {
             for number in numbers.drain(..) {
                 let id = &ids[number as usize];
                 let group = owner(&self.route, id).ok_or_else(|| self.scan.interrupted(self.operation))?;
-                round.push(group, Statement { number, change: self.write.change(Some(id.clone()), None) }, 0);
+                round.push(
+                    group,
+                    Statement { number, change: self.write.change(Some(id.clone()), None), digest: None },
+                    0,
+                );
             }
             let runs = match self.seniority {
                 Some(_) => round.into_unrun(),

@@ -128,7 +128,7 @@ impl Operation {
         if self.retryable_id().is_none() {
             return self.spread(namespace, id, &statements_of(first, verdicts, &Change::Miss)).await;
         }
-        let chosen = self.worker.choose_verdicts(id, statements_of(first, verdicts.clone(), &Change::Miss)).await?;
+        let chosen = self.choose_verdicts(id, statements_of(first, verdicts.clone(), &Change::Miss)).await?;
         let missing_tentatively = statements_of(first, up_to_surprise(&verdicts, chosen), &Change::MissTentatively);
         let mut results = self.spread(namespace, id, &missing_tentatively).await?;
         if let Some(place) = results.iter().position(|result| ordered && result.is_error()) {
@@ -137,7 +137,8 @@ impl Operation {
         self.confirm_verdicts((first..).zip(&results)).await?;
         // Also those that another copy has applied. A group with no such record would refuse a repeat, once asked the status.
         let succeeded = (first..).zip(&results).filter(|(_, result)| !result.is_error());
-        let misses = Vec::from_iter(succeeded.map(|(number, _)| Statement { number, change: Change::Miss }));
+        let misses =
+            Vec::from_iter(succeeded.map(|(number, _)| Statement { number, change: Change::Miss, digest: None }));
         if misses.is_empty() {
             return Ok(results);
         }
@@ -188,7 +189,7 @@ impl Operation {
         {
             closing.retain(|group| found.entry().layout.receipt_holders().contains(group));
             let request = request::ListReceipts { id, first: first.number, end: last.number + 1 };
-            let mut calls = self.worker.call_each(&closing, |_| request.clone());
+            let mut calls = self.list_receipts(&closing, &request);
             while let Some((_, answer)) = calls.next().await {
                 let (receipts, refusal) = answer?;
                 keep_best(&mut kept, receipts);
@@ -287,7 +288,7 @@ impl Operation {
             self.worker.check_chosen_once().await?;
         }
         // The cluster may have no group.
-        let result_of = |Statement { number, change }: &Statement| match (kept.remove(number), change) {
+        let result_of = |Statement { number, change, .. }: &Statement| match (kept.remove(number), change) {
             (Some(result), _) => result,
             (None, Change::Fail(cause)) => StatementResult::Refused(cause.clone()),
             (None, _) => StatementResult::Missed,
@@ -308,7 +309,7 @@ impl Operation {
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         let request = request::ListReceipts { id, first: first.number, end: last.number + 1 };
-        let mut calls = self.worker.call_each(&holders, |_| request.clone());
+        let mut calls = self.list_receipts(&holders, &request);
         while let Some((_, answer)) = calls.next().await {
             let (receipts, _) = answer?;
             if receipts.iter().any(|(_, receipt)| *receipt == StatementResult::Missed) {
@@ -336,7 +337,7 @@ impl Operation {
         let groups = open_among(&self.worker.load_groups().await?);
         let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
         let list = async {
-            let (mut calls, mut held) = (self.worker.call_each(&groups, |_| request.clone()), BTreeMap::new());
+            let (mut calls, mut held) = (self.list_receipts(&groups, &request), BTreeMap::new());
             while let Some((group, answer)) = calls.next().await {
                 let (receipts, _) = answer?;
                 held.insert(group, BTreeMap::from_iter(receipts));
@@ -370,7 +371,7 @@ impl Operation {
             }
         }
         let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
-        let mut calls = self.worker.call_each(&holders, |_| request.clone());
+        let mut calls = self.list_receipts(&holders, &request);
         let (mut kept, mut refused) = (BTreeMap::new(), None);
         while let Some((_, answer)) = calls.next().await {
             let (receipts, refusal) = answer?;

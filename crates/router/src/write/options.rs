@@ -24,6 +24,8 @@ pub struct WriteOptions {
     pub unbound: Option<Cause>,
     /// Whether the command uses its time, so that any of its updates and deletes may fail in one copy and not in another.
     pub is_timed: bool,
+    /// `bulkWrite`: Go's driver makes the `_id`s of its inserts afresh for a retry.
+    pub may_get_new_ids: bool,
     /// See `Operation::count_writes_on_timeout`.
     pub(crate) stop_at: Option<TimeLimit>,
 }

@@ -68,7 +68,7 @@ impl Operation {
         for (&number, (document, is_new)) in documents {
             pacer.pause_if_due().await;
             let insert = if *is_new { Change::Insert } else { Change::InsertTwin };
-            let statement = Statement { number, change: insert(document.clone()) };
+            let statement = Statement { number, change: insert(document.clone()), digest: None };
             round.push(route.owner(trusted(document))?, statement, document.len());
         }
         // Their old group has validated them, knowing what they were before.

@@ -129,11 +129,11 @@ impl Operation {
             pacer.pause_if_due().await;
             let ((group, replicated), size) = (change.placed(route)?, change.bytes());
             let (count, bytes) = loads.entry(group).or_insert_with(|| {
-                round.push(group, Statement { number: 0, change: Change::WriteAs(writer) }, 0);
+                round.push(group, Statement { number: 0, change: Change::WriteAs(writer), digest: None }, 0);
                 (0, 0)
             });
             (*count, *bytes) = (*count + 1, *bytes + size);
-            round.push(group, Statement { number: *count, change: Change::Replicate(replicated) }, size);
+            round.push(group, Statement { number: *count, change: Change::Replicate(replicated), digest: None }, size);
             sent.push((group, change));
             if !Round::has_room(*count as usize, *bytes) {
                 break;
@@ -151,7 +151,7 @@ impl Operation {
     ) -> Result<Vec<StatementResult>, Cause> {
         let (route, mut round) = (self.worker.routes().system(collection), Round::default());
         for (number, change) in (0..).zip(std::iter::once(Change::WriteAs(writer)).chain(changes)) {
-            round.push(GroupId::CATALOG, Statement { number, change }, 0);
+            round.push(GroupId::CATALOG, Statement { number, change, digest: None }, 0);
         }
         let run = Box::pin(self.send_round(&route, round, None, false)).await?.pop();
         let mut results = run.and_then(|run| run.results).ok_or_else(unexpected_reply)?.into_iter();

@@ -43,7 +43,11 @@ impl Operation {
             for &group in groups {
                 let names = turns.iter().chain(id.iter().filter(|_| group == *first || group != owner));
                 for (number, name) in (0..).zip(names) {
-                    round.push(group, Statement { number, change: Change::Reserve(name.clone()) }, name.len());
+                    round.push(
+                        group,
+                        Statement { number, change: Change::Reserve(name.clone()), digest: None },
+                        name.len(),
+                    );
                 }
             }
             if round.is_empty() {

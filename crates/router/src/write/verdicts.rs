@@ -13,7 +13,7 @@ use waybill_protocol::{Change, GroupId, SessionId, Statement, StatementResult, T
 use super::Writes;
 use super::send::Round;
 use crate::error::{Cause, unexpected_reply};
-use crate::operation::{Operation, Operations, Scope};
+use crate::operation::Operation;
 
 /// Sets a last word's number apart from that of the statement's first choice.
 const LAST_WORD: u32 = 1 << 31;
@@ -34,13 +34,11 @@ impl Operation {
         };
         let offers =
             found.iter().map(|(number, verdict)| statement_of(number | LAST_WORD, verdict.clone(), &Change::Miss));
-        let chosen = Box::pin(self.worker.choose_verdicts(id, offers.collect())).await?;
+        let chosen = Box::pin(self.choose_verdicts(id, offers.collect())).await?;
         let agree = found.iter().zip(chosen).all(|((_, found), chosen)| found.is_ok() == chosen.is_ok());
         if agree { Ok(()) } else { Err(disputed()) }
     }
-}
 
-impl Writes {
     /// For each statement, the first verdict that any copy has offered. It binds no copy that finds a collection.
     pub(super) async fn choose_verdicts(
         &self,
@@ -51,10 +49,9 @@ impl Writes {
         for statement in offers {
             round.push(GroupId::CATALOG, statement, 0);
         }
-        let nothing = self.routes().system(SystemCollection::Nothing);
+        let nothing = self.worker.routes().system(SystemCollection::Nothing);
         let id = TransactionId { session: shadow_of(id.session), ..id };
-        let run =
-            Operations::of(self).operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
+        let run = self.on_its_behalf().send_round(&nothing, round, Some(id), false).await?.pop();
         let receipts = run.and_then(|run| run.results).filter(|it| it.len() == count).ok_or_else(unexpected_reply)?;
         let chosen = |receipt: &StatementResult| match receipt {
             // It is full, and has stored nothing.
@@ -63,7 +60,9 @@ impl Writes {
         };
         receipts.iter().map(chosen).collect()
     }
+}
 
+impl Writes {
     /// For a statement that one group has as refused and another as a miss. Either may have been reported, and a second vouching
     /// may have given up the last word.
     pub(super) async fn check_chosen_once(&self) -> Result<(), Cause> {
@@ -89,7 +88,7 @@ pub(super) fn statements_of(first: u32, verdicts: Vec<Verdict>, miss: &Change) -
 }
 
 fn statement_of(number: u32, verdict: Verdict, miss: &Change) -> Statement {
-    Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss.clone()) }
+    Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss.clone()), digest: None }
 }
 
 /// If the receipt is of a kind that a write to a missing collection leaves.

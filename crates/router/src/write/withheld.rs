@@ -11,10 +11,10 @@ use waybill_document::Code;
 use waybill_protocol::{GroupId, LiveSession, Rule, SessionCursor, StatementResult, TransactionId, request};
 
 use super::Writes;
+use super::digests::Receipts;
 use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
+use crate::operation::Operation;
 use crate::routing::Bookmark;
-
-type Receipts = Vec<(u32, StatementResult)>;
 
 /// Takes the values out of one group's receipts, on their way to a group outside its key zones.
 pub(crate) struct Redactor {
@@ -74,7 +74,9 @@ impl Writes {
         }
         Ok(())
     }
+}
 
+impl Operation {
     pub(super) async fn recall_withheld<'a>(
         &self,
         id: Option<TransactionId>,
@@ -105,8 +107,8 @@ impl Writes {
         withheld: &StatementResult,
     ) -> Result<Result<Receipts, Cause>, Cause> {
         loop {
-            let groups = self.listed_groups().await?;
-            let mut calls = self.call_each(&groups, |_| request::ListReceipts { id, first, end: u32::MAX });
+            let groups = self.worker.listed_groups().await?;
+            let mut calls = self.list_receipts(&groups, &request::ListReceipts { id, first, end: u32::MAX });
             let (mut refused, mut answered) = (None, Ok(()));
             while let Some((_, answer)) = calls.next().await {
                 match answer {
@@ -122,7 +124,7 @@ impl Writes {
                 }
             }
             // Its heir may have been asked too soon.
-            if !groups.iter().any(|&group| self.directory().is_removed(group)) {
+            if !groups.iter().any(|&group| self.worker.directory().is_removed(group)) {
                 let lost = || Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST);
                 return answered.map(|()| Err(refused.unwrap_or_else(lost)));
             }

@@ -150,8 +150,19 @@ impl Client {
         Ok(self.write_all(vec![write], true).await?.remove(0).result?)
     }
 
+    /// These are as a frontend has bound them, so two copies may differ as their `$$NOW` does. The client sent the same in each.
     pub(crate) async fn write_all(&self, writes: Vec<WriteOp>, ordered: bool) -> Result<Vec<WriteOutcome>> {
+        self.write_bound(vec![insert(rawdoc! {}); writes.len()], writes, ordered).await
+    }
+
+    pub(crate) async fn write_bound(
+        &self,
+        sent: Vec<WriteOp>,
+        writes: Vec<WriteOp>,
+        ordered: bool,
+    ) -> Result<Vec<WriteOutcome>> {
         let mut operation = self.worker.begin_beside_claim(self.context, None).await?;
+        operation.declare_writes([(STOCK, &sent[..])], None).await?;
         let outcomes = operation.write(STOCK, writes, ordered).await;
         let outcomes = operation.await_claim().await.and(outcomes)?;
         operation.succeed();

@@ -27,6 +27,47 @@ fn lose_claims(cluster: &mut Cluster) {
     );
 }
 
+#[test]
+fn with_no_claim_replica_to_ask_a_receipt_still_answers_only_its_own_statement() {
+    let searching = |amount: i32| update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": amount } }, false, false);
+    for (first, other) in [(add(1, 1), add(1, 2)), (searching(1), searching(2))] {
+        let mut cluster = Cluster::with_stock();
+        lose_claims(&mut cluster);
+        let mut send = |router, write: &WriteOp| {
+            let writes = vec![write.clone()];
+            let outcomes =
+                cluster.run(router, async |it| it.retryable(id(1)).write_bound(writes.clone(), writes, true).await);
+            outcomes.map(|mut it| it.remove(0).result.unwrap()).map_err(|it| (it.cause.code, it.advice))
+        };
+        let applied = send(0, &first).unwrap();
+        assert_eq!(send(1, &other), Err((Code::OutcomeUnknown, Advice::None)));
+        assert_eq!(send(2, &first), Ok(applied));
+        assert_eq!(cluster.counts(), [0, 1, 0]);
+    }
+}
+
+#[test]
+fn an_insert_whose_retry_may_go_elsewhere_waits_for_its_claim_replicas() {
+    let mut cluster = Cluster::new(3);
+    let key = bytes(rawdoc! { "_id": "hashed" });
+    cluster.run(0, async move |it| it.begin().await?.ddl().shard_collection(STOCK, key, false).await).unwrap();
+    lose_claims(&mut cluster);
+    let copies = Vec::from_iter((0..12).map(|copy| {
+        cluster.start(usize::from(copy) % 3, async move |it| {
+            let writes = vec![insert(rawdoc! { "_id": bson::oid::ObjectId::from_bytes([copy; 12]), "count": 1 })];
+            let mut operation = it.worker.begin_beside_claim(it.retryable(id(1)).context, None).await?;
+            operation.declare_writes([(STOCK, &writes[..])], None).await?;
+            operation.write_options.may_get_new_ids = true;
+            operation.write(STOCK, writes, true).await
+        })
+    }));
+    cluster.pass(2000);
+    cluster.heal();
+    (0..3).for_each(|group| cluster.elect(GroupId(group)));
+    let acknowledged = copies.into_iter().filter_map(|copy| cluster.finish(copy).ok()).count();
+    assert!(acknowledged <= 1 && cluster.counts().len() == acknowledged, "{acknowledged}: {:?}", cluster.counts());
+}
+
 fn first_statement(site: i32) -> WriteOp {
     insert(rawdoc! { "_id": 20, "site": site, "count": 8 })
 }

@@ -39,6 +39,7 @@ impl ReceiptBytes {
         for result in results {
             self.fixed += size_of::<(u32, StatementResult)>();
             match result {
+                StatementResult::Bound(_, result) => self = self.and([&**result]),
                 StatementResult::Done { upserted_id, image, .. } => {
                     self.documents += upserted_id.iter().chain(image).map(|document| document.len()).sum::<usize>();
                 }
@@ -94,7 +95,7 @@ pub(super) fn first_from(receipts: &Receipts, statement: u32) -> Option<&(u32, S
 }
 
 pub(super) fn any_applied(receipts: &Receipts) -> bool {
-    results(receipts).any(|result| !result.is_error() && *result != StatementResult::TentativeMiss)
+    results(receipts).any(|result| !result.is_error() && *result.unbound() != StatementResult::TentativeMiss)
 }
 
 pub(super) fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {

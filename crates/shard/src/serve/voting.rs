@@ -122,7 +122,7 @@ pub(super) fn claim_for_write(
     cached: &dyn Store,
     id: TransactionId,
 ) -> Result<()> {
-    let claim = Claim::for_write(id);
+    let claim = Claim::for_write(id, waybill_protocol::WriteDigest::UNKNOWN);
     let is_granted = !declines(env, log, txns, scheduler, &claim)
         && ledger.rule_on_claim(cached, log, &claim)?.iter().all(|&result| result == Some(ClaimResult::Granted));
     if is_granted { Ok(()) } else { Err(Halt::Fail(Failure::Unclaimed)) }

@@ -29,7 +29,8 @@ impl Transactions {
         if !self.locks.holders(&lock).is_empty() {
             return Err(Wait::ToRead(lock).into());
         }
-        match look_up_receipt(log, data, ledger, store, id, statement, collection)?? {
+        let receipt = look_up_receipt(log, data, ledger, store, id, statement, collection)??;
+        match receipt.as_ref().map(StatementResult::unbound) {
             // A miss or a refusal may yield to a receipt in a group that the old route does not lead to.
             None | Some(StatementResult::Missed | StatementResult::Refused(_)) if data.is_stale(log, collection) => {
                 Err(Failure::StaleRouting.into())
@@ -38,7 +39,7 @@ impl Transactions {
             Some(_) if data.is_stale(log, collection) && restores::count(log.view(store))? > 0 => {
                 Err(Failure::StaleRouting.into())
             }
-            receipt => Ok(receipt),
+            _ => Ok(receipt),
         }
     }
 

@@ -92,7 +92,11 @@ fn a_batch_of_large_updates_is_spread_over_small_entries_and_waits_for_replicati
     let lengthen = |id| {
         let target = Target { query: query(rawdoc! { "_id": id }), only: None };
         let update = bytes(rawdoc! { "u": [{ "$set": { "text": { "$concat": ["$text", "y"] } } }] });
-        Statement { number: id as u32, change: Change::Update { target, update, upsert: None, image: None } }
+        Statement {
+            number: id as u32,
+            change: Change::Update { target, update, upsert: None, image: None },
+            digest: None,
+        }
     };
     let scope = WriteScope::Alone { id: primary.fresh_id(), floor: Timestamp::ZERO };
     let (collection, statements) = (primary.collection.reference(), (0..100).map(lengthen).collect());
@@ -258,7 +262,7 @@ fn misses(primary: &Primary, id: TransactionId, count: u32) -> Request {
     let change = delete(rawdoc! { "_id": 0 });
     let scope = WriteScope::Alone { id, floor: Timestamp::ZERO };
     let Request::Write(write) = primary.write_request(scope, change.clone()) else { unreachable!() };
-    let statements = (0..count).map(|number| Statement { number, change: change.clone() }).collect();
+    let statements = (0..count).map(|number| Statement { number, change: change.clone(), digest: None }).collect();
     Request::Write(Write { statements, ..write })
 }
 

@@ -82,7 +82,8 @@ fn a_plain_write_that_has_waited_passes_over_nothing_that_was_prepared_meanwhile
         let (mut taking, is_batch) = (primary.begin(), changes.len() > 1);
         primary.write_in(&mut taking, add_one(0));
         let Request::Write(mut write) = primary.alone(Change::Miss) else { panic!("not a write") };
-        write.statements = (0..).zip(changes).map(|(number, change)| Statement { number, change }).collect();
+        write.statements =
+            (0..).zip(changes).map(|(number, change)| Statement { number, change, digest: None }).collect();
         let waiting = primary.send(Request::Write(write));
         let mut adding = primary.begin();
         primary.write_in(&mut adding, Change::Insert(bytes(rawdoc! { "_id": 1, "count": 0 })));

@@ -194,7 +194,8 @@ impl Primary {
     }
 
     fn batch_request(&self, scope: WriteScope, changes: Vec<Change>) -> Request {
-        let statements = (0..).zip(changes).map(|(number, change)| Statement { number, change }).collect();
+        let statements =
+            (0..).zip(changes).map(|(number, change)| Statement { number, change, digest: None }).collect();
         Request::Write(Write {
             collection: self.collection.reference(),
             scope,

@@ -45,6 +45,9 @@ struct Totals {
 pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (statements, namespaces) = (call.batch("ops")?, call.batch("nsInfo")?);
     let runs = read_runs(&statements, &namespaces)?;
+    let writes = runs.iter().map(|run| (run.namespace, &run.writes[..]));
+    operation.declare_writes(writes, variables::definitions(call)).await?;
+    operation.write_options.may_get_new_ids = true;
     let names_now = runs.iter().flat_map(|run| &run.writes).any(variables::update_names_now);
     let bind = |variables: &Variables, _| {
         runs.iter().map(|run| variables::bound_writes(variables, &run.writes)).collect::<Result<Vec<_>, _>>()

@@ -11,6 +11,11 @@ pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> 
     Variables::seeded(call.arguments.optional::<&RawDocument>("let")?, operation.time(), call.seed())
 }
 
+/// The command's `let`, which is left to be taken.
+pub(super) fn definitions<'a>(call: &Call<'a>) -> Option<&'a RawDocument> {
+    call.arguments.peek("let")?.as_document()
+}
+
 /// Gives a write command's variables to `bind`. `updates_name_now` is whether `names_now` is true of any of its updates.
 ///
 /// An error may come of this copy's time, and another copy may run. So for a retryable write it is given only by way of

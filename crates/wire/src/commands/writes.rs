@@ -145,10 +145,11 @@ async fn write_batch(
     writes: Vec<WriteOp>,
     unpacked: Option<Unpacked>,
 ) -> Result<Vec<WriteOutcome>> {
+    let namespace = unpacked.as_ref().map_or(call.writable_namespace()?, |it| it.namespace.clone());
+    operation.declare_writes([(&namespace[..], &writes[..])], variables::definitions(call)).await?;
     let names_now = writes.iter().any(variables::update_names_now);
     let bind = move |variables: &Variables, _| variables::bound_writes(variables, &writes);
     let writes = variables::bind_to_store(call, operation, names_now, bind).await?;
-    let namespace = unpacked.as_ref().map_or(call.writable_namespace()?, |it| it.namespace.clone());
     call.require_for_writes(&namespace, &writes)?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     operation.write_options.unvalidated = call.bypasses_validation_in(Some(&namespace))?;
@@ -203,6 +204,8 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let names_now = call.arguments.peek("update").is_some_and(variables::names_now);
     let command = FindAndModify::read(&mut call.arguments)?;
     call.require_for_writes(&namespace, std::slice::from_ref(&command.write))?;
+    let writes = [(&namespace[..], std::slice::from_ref(&command.write))];
+    operation.declare_writes(writes, variables::definitions(call)).await?;
     let bind = move |variables: &Variables, binding| command.bind(variables, binding);
     let (write, shown) = variables::bind_to_store(call, operation, names_now, bind).await?;
     operation.write_options.unvalidated = call.bypasses_validation()?;

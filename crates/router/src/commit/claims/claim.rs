@@ -13,14 +13,15 @@
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Claim, ClaimReplica, ClaimResult, GroupId, Rule, SessionId, TransactionId, VersionGate, request,
+    Attempt, Claim, ClaimReplica, ClaimResult, GroupId, Rule, SessionId, TransactionId, VersionGate, WriteDigest,
+    request,
 };
 
 use super::Coordinator;
 use super::round::ClaimRound;
 use crate::commit::abort::{Abort, SPLIT};
 use crate::commit::status::{Shown, Sought};
-use crate::error::Cause;
+use crate::error::{Cause, number_reused};
 
 impl Coordinator {
     /// For an attempt's first statement. An error promises nothing.
@@ -79,14 +80,15 @@ impl Coordinator {
     }
 
     /// Comes before a retryable write is sent. It fails if the number is spent.
-    pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
-        let reason = match self.claim_briefly(Claim::for_write(id)).await {
-            (ClaimResult::Granted, has_majority) => return self.recovery().witness_write(id, has_majority).await,
-            (ClaimResult::Passed, _) => "this session has started a later one",
-            _ => "a transaction has used it",
-        };
-        let message = format!("number {} cannot name a retryable write: {reason}", id.number);
-        Err(Cause::new(Code::TransactionTooOld, message))
+    pub(crate) async fn claim_for_write(&self, id: TransactionId, digest: WriteDigest) -> Result<(), Cause> {
+        let (claim_result, has_majority) = self.claim_briefly(Claim::for_write(id, digest)).await;
+        check_write_claim(id, claim_result)?;
+        self.recovery().witness_write(id, has_majority).await
+    }
+
+    /// After `claim_for_write`, for a write that may not go on without three grants.
+    pub(crate) async fn insist_on_write_claim(&self, id: TransactionId, digest: WriteDigest) -> Result<(), Cause> {
+        check_write_claim(id, ClaimRound::new(self, Claim::for_write(id, digest)).run(Groups::new).await?)
     }
 
     /// The group that has all of the session's claim replicas, if one has and is answering. A write to it may carry its own claim.
@@ -108,7 +110,7 @@ impl Coordinator {
         round.run_briefly().await;
         let quorum = round.into_quorum();
         self.call_each(&quorum.anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();
-        (quorum.gravest().unwrap_or(ClaimResult::Granted), quorum.verdict().is_some())
+        (quorum.verdict().or(quorum.gravest()).unwrap_or(ClaimResult::Granted), quorum.verdict().is_some())
     }
 
     pub(crate) async fn claim_to_commit(
@@ -122,10 +124,22 @@ impl Coordinator {
         match ClaimRound::new(self, claim).run(|| locked.into()).await {
             Ok(ClaimResult::Granted) => Ok(()),
             Ok(ClaimResult::Passed) => Err(Abort::Superseded),
-            Ok(ClaimResult::Refused | ClaimResult::Anchored(_) | ClaimResult::Committing) => Err(Abort::Split),
+            Ok(ClaimResult::Refused | ClaimResult::Anchored(_) | ClaimResult::Committing | ClaimResult::OtherWrite) => {
+                Err(Abort::Split)
+            }
             Err(cause) => Err(cause.into()),
         }
     }
+}
+
+fn check_write_claim(id: TransactionId, claim_result: ClaimResult) -> Result<(), Cause> {
+    let reason = match claim_result {
+        ClaimResult::Granted => return Ok(()),
+        ClaimResult::OtherWrite => return Err(number_reused()),
+        ClaimResult::Passed => "this session has started a later one",
+        ClaimResult::Refused | ClaimResult::Anchored(_) | ClaimResult::Committing => "a transaction has used it",
+    };
+    Err(Cause::new(Code::TransactionTooOld, format!("number {} cannot name a retryable write: {reason}", id.number)))
 }
 
 /// What a rival may tell its client. Only `NoSuchTransaction` says that the ID will never commit.
@@ -136,7 +150,7 @@ pub(crate) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Optio
             let message = format!("transaction {} is too old: this session has started a later one", id.number);
             Cause::new(Code::TransactionTooOld, message)
         }
-        ClaimResult::Anchored(_) | ClaimResult::Committing => {
+        ClaimResult::Anchored(_) | ClaimResult::Committing | ClaimResult::OtherWrite => {
             let message = format!("transaction {} has been run before, and told to commit", id.number);
             Cause::new(Code::ConflictingOperationInProgress, message)
         }

@@ -31,8 +31,15 @@ impl ClaimQuorum {
     }
 
     /// The gravest result, once a majority has ruled. So it is `Granted` only if three have granted the claim.
+    ///
+    /// `OtherWrite` takes a majority of its own. A write that was refused may have taken the two that had not heard of the first.
     pub(super) fn verdict(&self) -> Option<ClaimResult> {
-        self.gravest().filter(|_| self.could_decide_without(|_| true))
+        let among = |are_for_another: bool| {
+            let results =
+                self.results.into_iter().flatten().filter(|&it| (it == ClaimResult::OtherWrite) == are_for_another);
+            (results.clone().count() >= MAJORITY).then(|| results.max()).flatten()
+        };
+        among(false).or_else(|| among(true))
     }
 
     /// However few have ruled.
@@ -68,7 +75,7 @@ impl ClaimQuorum {
 
 #[test]
 fn a_verdict_takes_three_different_claim_replicas_and_is_the_gravest_of_their_first_results() {
-    use ClaimResult::{Committing, Granted, Refused};
+    use ClaimResult::{Committing, Granted, OtherWrite, Refused};
     let verdict_after = |answers: &[(usize, ClaimResult)]| {
         let mut quorum = ClaimQuorum::new(SessionId([1; 16]));
         for &(place, result) in answers {
@@ -81,4 +88,9 @@ fn a_verdict_takes_three_different_claim_replicas_and_is_the_gravest_of_their_fi
     assert_eq!(verdict_after(&[(0, Granted), (4, Refused), (2, Granted), (1, Granted)]), Some(Refused));
     assert_eq!(verdict_after(&[(0, Refused), (0, Granted), (1, Granted), (2, Granted)]), Some(Refused));
     assert_eq!(verdict_after(&[(0, Committing), (1, Refused)]), None);
+    let split = [(0, OtherWrite), (1, Granted), (2, OtherWrite), (3, Granted)];
+    assert_eq!(verdict_after(&split), None);
+    for last in [Granted, OtherWrite] {
+        assert_eq!(verdict_after(&[&split[..], &[(4, last)]].concat()), Some(last));
+    }
 }

@@ -57,7 +57,7 @@ impl Operation {
         mut results: Vec<StatementResult>,
     ) -> Result<(), Cause> {
         self.refuse_erased(&results).await?;
-        self.worker.recall_withheld(Some(id), (batch.first_number + first as u32..).zip(&mut results)).await?;
+        self.recall_withheld(Some(id), (batch.first_number + first as u32..).zip(&mut results)).await?;
         batch.take_run(first, results)
     }
 }

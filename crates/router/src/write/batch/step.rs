@@ -89,6 +89,9 @@ impl Operation {
                 batch.record(index, Ok(applied))?;
                 continue;
             }
+            if self.write_options.may_get_new_ids && write.is_placed_by_object_id(route) {
+                self.claim_exclusively().await?;
+            }
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
             let origin = if self.write_options.allows_twins { Origin::Restored } else { Origin::Written };
@@ -106,7 +109,7 @@ impl Operation {
                     break;
                 }
                 let change = Change::Fail(cause.clone());
-                round.push(group, Statement { number, change }, cause.message.len());
+                round.push(group, Statement { number, change, digest: None }, cause.message.len());
                 batch.order.take(index);
                 continue;
             }
@@ -121,9 +124,11 @@ impl Operation {
                 }
                 batch.order.take(index);
                 match group {
-                    Some(group) => {
-                        round.push(group, Statement { number, change: Change::Fail(TimeLimit::exceeded()) }, 0)
-                    }
+                    Some(group) => round.push(
+                        group,
+                        Statement { number, change: Change::Fail(TimeLimit::exceeded()), digest: None },
+                        0,
+                    ),
                     None => batch.record(index, Err(TimeLimit::exceeded()))?,
                 }
                 continue;
@@ -145,7 +150,7 @@ impl Operation {
                     let sharers = self.write_options.sharers.iter().flatten();
                     round.push(
                         group,
-                        Statement { number, change },
+                        Statement { number, change, digest: None },
                         write.bytes() + sharers.map(Document::len).sum::<usize>(),
                     );
                     batch.order.take(index);
@@ -213,7 +218,7 @@ impl Operation {
             self.confirm_verdicts(results).await?;
             let results =
                 runs.iter_mut().flat_map(|run| run.numbers.iter().copied().zip(run.results.iter_mut().flatten()));
-            self.worker.recall_withheld(id, results).await?;
+            self.recall_withheld(id, results).await?;
             batch.absorb(runs)?;
         }
         Ok(())
