@@ -135,14 +135,18 @@ def test_an_orderly_restart_of_the_only_router(cluster, writers):
         cluster.run("restart", router.name)
 
 
+def refuse(client, mode):
+    refusal = {"failCommands": ["insert", "update", "findAndModify", "bulkWrite", "commitTransaction"], "errorCode": OVERLOADED}
+    client.admin.command("configureFailPoint", "failCommand", mode=mode, data=refusal)
+
+
 def test_refusals_of_an_overloaded_router(cluster, writers):
     port = cluster.routers()[0].port
-    refusal = {"failCommands": ["insert", "update", "findAndModify", "bulkWrite", "commitTransaction"], "errorCode": OVERLOADED}
     with writers(f"mongodb://127.0.0.1:{port}/") as running, MongoClient("127.0.0.1", port) as client:
         for _ in range(20):
-            client.admin.command("configureFailPoint", "failCommand", mode={"times": 30}, data=refusal)
+            refuse(client, {"times": 30})
             time.sleep(0.1)
-        client.admin.command("configureFailPoint", "failCommand", mode="off")
+        refuse(client, "off")
     assert not [failure for failure in running.failures() if "NoWritesPerformed" in failure[2]]
 
 
@@ -161,9 +165,11 @@ def test_a_router_that_has_no_connection_to_spare():
 
 
 @contextlib.contextmanager
-def losing_first_replies(router_port):
-    """Gives the port of a proxy, which breaks the connection in place of the first reply to each call, and the names of those calls."""
-    broken, loop = set(), asyncio.new_event_loop()
+def losing_replies(router_port, refuse_next):
+    """Gives the port of a proxy, and the first reply to each call. In place of each call's first success, it breaks the connection.
+
+    Every second round of calls is refused once before that, since drivers keep count of the two kinds of retry together."""
+    seen, broken, loop, one_at_a_time = {}, set(), asyncio.new_event_loop(), asyncio.Lock()
 
     async def message(source):
         length = await source.readexactly(4)
@@ -173,10 +179,18 @@ def losing_first_replies(router_port):
         from_router, to_router = await asyncio.open_connection("127.0.0.1", router_port)
         with contextlib.closing(to_client), contextlib.closing(to_router), contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
-                to_router.write(request := await message(from_client))
-                reply, call = await message(from_router), re.search(rb"[a-z]+\.test_\w+-\d+-\d+", request)
-                if call and call[0].decode() not in broken:
-                    return broken.add(call[0].decode())
+                request = await message(from_client)
+                call = re.search(rb"[a-z]+\.test_\w+-\d+-(\d+)", request)
+                async with contextlib.nullcontext() if re.search(rb"(?i)\x10(hello|ismaster)\0", request) else one_at_a_time:
+                    is_refused = call and call[0].decode() not in seen and int(call[1]) // len(SUMS) % 2
+                    if is_refused:
+                        refuse_next()
+                    to_router.write(request)
+                    reply = await message(from_router)
+                if call:
+                    seen.setdefault(call[0].decode(), reply)
+                    if not is_refused and call[0] not in broken:
+                        return broken.add(call[0])
                 to_client.write(reply)
                 while struct.unpack_from("<i", reply, 12)[0] == OP_MSG and reply[16] & MORE_TO_COME:
                     to_client.write(reply := await message(from_router))
@@ -191,15 +205,19 @@ def losing_first_replies(router_port):
     with free_ports() as port, contextlib.closing(loop):
         (thread := threading.Thread(target=loop.run_until_complete, args=(listen(),), daemon=True)).start()
         try:
-            yield port, broken
+            yield port, seen
         finally:
             loop.call_soon_threadsafe(ending.set)
             thread.join()
 
 
 def test_lost_replies(cluster, writers):
-    # A broken connection clears its driver's pool whatever a router does, so nobody may be waiting for one: see the known issues.
-    with losing_first_replies(cluster.routers()[0].port) as (port, broken), writers(f"mongodb://127.0.0.1:{port}/", workers=1) as running:
-        running.await_each_worker(len(SUMS) - 2)
-    assert {call for call, _, _ in running.calls()} <= broken
+    router = cluster.routers()[0]
+    with MongoClient("127.0.0.1", router.port) as client, losing_replies(router.port, lambda: refuse(client, {"times": 1})) as (port, seen):
+        # A broken connection clears its driver's pool whatever a router does, so nobody may be waiting for one: see the known issues.
+        with writers(f"mongodb://127.0.0.1:{port}/", workers=1) as running:
+            running.await_each_worker(2 * len(SUMS) - 3)
+        refuse(client, "off")
+    assert {call for call, _, _ in running.calls()} <= set(seen)
+    assert sum(b"IngressRequestRateLimitExceeded" in reply for reply in seen.values()) >= 4 * len(SUMS)
     assert {kind for _, kind, _ in running.failures()} <= {"updateMany", "clientBulkMany"}
