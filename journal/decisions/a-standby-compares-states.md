@@ -28,5 +28,6 @@ Only the chosen designs were built. The others were rejected by reasoning, and h
 
 - A refusal that lasts 30 s still costs a copy, whatever its cause.
 - A copy still reads by the unsliced path.
+- A comparison does not drop a collection or view that only the standby has, nor compare documents.
 - A stream over a whole cluster that stays open while that is emptied and becomes a standby gets net effects.
 - Backups and archives do not carry a cluster's own fences.
