@@ -53,7 +53,7 @@ pub(super) fn try_share(
         return Ok(None);
     }
     let is_full = txns.open().get(attempt).is_some_and(|open| open.writes.shares.len() >= SHARES_MAX);
-    if is_full || context.collection.has_moved_under(change, context.snapshot) {
+    if is_full || context.collection.is_read_only() || context.collection.has_moved_under(change, context.snapshot) {
         return Ok(None);
     }
     let Some((key, filter)) = latest_match(env, log, data, txns, context, target)? else { return Ok(None) };
