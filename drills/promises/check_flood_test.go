@@ -79,7 +79,7 @@ func TestNumbers(t *testing.T) {
 		{"one group was down", "used-twice", struck("kill-group", "", 1)},
 		{"the write wins", "", history(pair("write", OK, 1), pair("txn", Unknown, 1), final(Doc{ID: 2}))},
 		{"both win", "used-twice", history(pair("write", OK, 1), pair("txn", Unknown, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
-		{"the claim replicas were silent", "", history(pair("write", OK, time.Second), pair("txn", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
+		{"the write was only slow", "used-twice", history(pair("write", OK, time.Second), pair("txn", OK, 1), final(Doc{ID: 2}, Doc{ID: 3}))},
 		{"a commit is acknowledged for the write", "lost", history(pair("write", OK, 1), pair("txn", OK, 1), final(Doc{ID: 2}))},
 	})
 }

@@ -1,6 +1,6 @@
 package main
 
-// An opt-in workload that uses one number of a session for both a retryable write and a transaction, which no driver does.
+// An opt-in workload that uses one number of a session for both a retryable write and a transaction, as Java's driver can.
 // Only the claim replicas can refuse that, if the two go through different routers to different groups.
 
 import (
@@ -86,11 +86,8 @@ func (r *Run) numbersWorkload() workload {
 var wideFaults = []string{"kill-all", "reboot-all", "storm", "storm-cuts", "swap-group-kills"}
 
 // excuse says why the write may have gone ahead without its claim replicas, and is empty if it may not.
-// A router does not wait for groups that it has already missed for half a second.
+// Being slow is no excuse by itself. A router does not wait for groups that it has already missed for half a second.
 func excuse(write *Op, faults []*Op) string {
-	if write.End-write.Start >= claimPatience {
-		return "slow"
-	}
 	for _, fault := range faults {
 		hidesGroups := slices.Contains(wideFaults, fault.Kind) || fault.Kind == "cut-router" && fault.Server == write.Server
 		if hidesGroups && fault.Start+claimPatience <= write.End && fault.End > write.Start {

@@ -170,6 +170,26 @@ fn a_retryable_write_waits_for_claim_replicas_whose_links_have_only_just_gone_do
 }
 
 #[test]
+fn a_retryable_write_does_not_count_its_routers_pause_against_its_claim_replicas() {
+    for steps in 1..6 {
+        let mut cluster = Cluster::with_stock();
+        run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+        // Its claims leave only as it wakes, and are answered promptly.
+        let sent = cluster.instant() + std::time::Duration::from_millis(2050);
+        let write = cluster.start(1, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+        for _ in 0..steps {
+            cluster.lags = [G0, G1, G2].map(|group| (group, sent - cluster.instant())).into();
+            cluster.pass(1);
+        }
+        cluster.lags.clear();
+        cluster.paused = Some(1);
+        cluster.pass(2000);
+        cluster.paused = None;
+        assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::TransactionTooOld);
+    }
+}
+
+#[test]
 fn a_retryable_write_needs_only_its_own_group() {
     for is_full in [false, true] {
         let mut cluster = Cluster::with_stock();

@@ -86,12 +86,12 @@ impl<'w> ClaimRound<'w> {
             return;
         }
         let (worker, mut backoff) = (self.worker, PAUSES);
-        let give_up_at = worker.now().instant + WRITE_PATIENCE;
+        let mut patience = WRITE_PATIENCE;
         loop {
             let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
             let is_down = |group| worker.troubled_for(group) >= WRITE_PATIENCE;
             let may_rule = |group| !self.declined.contains(&group) && !is_down(group);
-            if now >= give_up_at
+            if patience.is_zero()
                 || !self
                     .quorum
                     .could_decide_without(|claim_replica| !claim_placement.places_of(claim_replica).any(may_rule))
@@ -99,11 +99,13 @@ impl<'w> ClaimRound<'w> {
                 return;
             }
             self.ask(&claim_placement, false);
-            match worker.until(give_up_at.min(now + backoff.pause()), pin!(self.listen(&claim_placement))).await {
+            match worker.until(now + patience.min(backoff.pause()), pin!(self.listen(&claim_placement))).await {
                 Some(Some(_)) => return,
                 Some(None) => worker.sleep(backoff.pause()).await,
                 None => {}
             }
+            // If that took longer, this router was itself held up, and its requests may only just have left.
+            patience = patience.saturating_sub((worker.now().instant - now).min(2 * backoff.pause()));
             backoff.double();
         }
     }
