@@ -1,7 +1,8 @@
 //! What this router has seen become of users and roles, for a catalog that is vouched for on a disk from before that.
 //!
-//! Invariant: it never acts on a user or a role that it has seen dropped, nor on an earlier revision than it has seen. Once the
-//! catalog has been vouched for, it gives those changes back to it, for the routers that did not see them.
+//! Invariant: it never acts on a user or a role that it has seen dropped, nor on a right that it has seen revoked. Once the
+//! catalog has been vouched for, it takes those away again there, for the routers that did not see it. It gives no right back, since
+//! another router may have revoked that.
 
 use std::sync::Mutex;
 
@@ -111,6 +112,22 @@ impl Revocations {
     }
 }
 
+/// The `later` revision of a user or a role, without whatever rights the `stored` one lacks.
+fn within(stored: &Document, later: &Document) -> Result<RawDocumentBuf, Error> {
+    let (stored, later) = (trusted(stored), trusted(later));
+    if later.get_str("role").is_err() {
+        let (stored, mut user) = (User::from_document(stored)?, User::from_document(later)?);
+        user.roles.retain(|role| stored.roles.contains(role));
+        return Ok(user.to_document());
+    }
+    let (stored, mut role) = (CustomRole::from_document(stored)?, CustomRole::from_document(later)?);
+    let mut gained = role.privileges.clone();
+    gained.revoke(&stored.privileges);
+    role.privileges.revoke(&gained);
+    role.roles.retain(|parent| stored.roles.contains(parent));
+    Ok(role.to_document())
+}
+
 impl Access {
     /// Every read of users and roles goes through here.
     pub(super) async fn read_stored(&self, filter: RawDocumentBuf) -> Result<Vec<Document>, Cause> {
@@ -123,7 +140,7 @@ impl Access {
             let (identity, revision) = Identity::read(&stored)?;
             match self.process().revocations.later_than(&identity, revision) {
                 Some(Latest::Dropped) => {}
-                Some(Latest::Revision(_, later)) => mended.push(later),
+                Some(Latest::Revision(_, later)) => mended.push(within(&stored, &later)?.into_bytes().into()),
                 None => mended.push(stored),
             }
         }
@@ -144,9 +161,13 @@ impl Access {
                 let mut filter = identity.filter();
                 let is_given = match revocations.later_than(&identity, revision) {
                     Some(Latest::Dropped) => self.delete_from_catalog(USERS, filter).await?,
-                    Some(Latest::Revision(later, document)) => {
-                        filter.append(cstr!("revision"), rawdoc! { "$lt": later });
-                        self.replace_in_catalog(USERS, filter, trusted(&document).to_owned()).await?
+                    Some(Latest::Revision(_, later)) => {
+                        filter.append(cstr!("revision"), revision);
+                        if !self.replace_in_catalog(USERS, filter, within(&stored, &later)?).await? {
+                            // Another router has come first, so the next review compares them again.
+                            return Ok(());
+                        }
+                        true
                     }
                     None => false,
                 };

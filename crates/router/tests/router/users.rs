@@ -71,6 +71,31 @@ fn what_any_router_saw_taken_away_stays_so_after_a_vouching() {
 }
 
 #[test]
+fn no_router_gives_a_vouched_catalog_a_grant_that_another_may_have_revoked() {
+    let mut cluster = Cluster::new(1);
+    create(&mut cluster, "reader", std::iter::empty());
+    forgetting(&mut cluster, GroupId::CATALOG, |cluster| {
+        for (router, roles) in [(0, vec![Role::root()]), (1, Vec::new())] {
+            cluster
+                .run(router, async move |client| {
+                    let set = |user: &mut User| {
+                        user.roles.clone_from(&roles);
+                        Ok(())
+                    };
+                    client.begin().await?.access().change_user(&named("reader"), UserRoom::Unlimited, set).await
+                })
+                .unwrap();
+        }
+        cluster.restart_router(1);
+    });
+    cluster.pass(2000);
+    assert_eq!(
+        [0, 1].map(|router| roles_at_login(&mut cluster, router, "reader")),
+        [Some(Vec::new()), Some(Vec::new())]
+    );
+}
+
+#[test]
 fn a_drop_is_noticed_without_reading_anybodys_roles() {
     let mut cluster = Cluster::new(1);
     create(&mut cluster, "service", (0..100).map(|number| format!("tenant{number}")));
