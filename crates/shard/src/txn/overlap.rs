@@ -25,8 +25,19 @@ impl Transactions {
         env: &mut Env,
         search: &Search,
         sole: Option<&DocumentKey>,
-
         time: Timestamp,
+    ) -> Option<LockKey> {
+        self.overlapping_where(env, search, sole, time, &|_| true)
+    }
+
+    /// As `overlapping`, but of an edit's matches only those count that `matter`.
+    pub(crate) fn overlapping_where(
+        &self,
+        env: &mut Env,
+        search: &Search,
+        sole: Option<&DocumentKey>,
+        time: Timestamp,
+        matters: &dyn Fn(&Document) -> bool,
     ) -> Option<LockKey> {
         if !Rule::WaitForPrepared.holds() {
             return None;
@@ -45,8 +56,9 @@ impl Transactions {
                 };
                 // Waiting is always safe, and is the answer once finding out has cost too much.
                 let meter = WorkMeter::start();
-                let may_match =
-                    |body: &Document| meter.check().and_then(|()| search.filter.matches(trusted(body))).unwrap_or(true);
+                let may_match = |body: &Document| {
+                    meter.check().and_then(|()| search.filter.matches(trusted(body))).unwrap_or(true) && matters(body)
+                };
                 let equalities = LazyCell::new(|| Equalities::of(&search.filter));
                 let mut edits =
                     self.prepared.screened_edits_in(search.collection.id()).filter(|(edit, prepared_at, may_have)| {

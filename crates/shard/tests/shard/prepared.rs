@@ -101,6 +101,24 @@ fn a_plain_write_that_has_waited_passes_over_nothing_that_was_prepared_meanwhile
 }
 
 #[test]
+fn a_sorted_write_that_has_waited_heeds_only_the_later_prepares_that_could_come_first() {
+    for (added, is_answered) in [(-1, false), (9, true)] {
+        let mut primary = with_stock(2);
+        let mut taking = primary.begin();
+        primary.write_in(&mut taking, add_one(0));
+        let mut take = update(rawdoc! { "count": 0 }, rawdoc! { "$inc": { "count": 1 } });
+        let Change::Update { target, .. } = &mut take else { panic!("not an update") };
+        target.query.sort = Some(bytes(rawdoc! { "_id": 1 }));
+        let take = primary.alone(take);
+        let (waiting, mut adding) = (primary.send(take), primary.begin());
+        primary.write_in(&mut adding, Change::Insert(bytes(rawdoc! { "_id": added, "count": 0 })));
+        let [_, taken] = [&adding, &taking].map(|it| prepare(&mut primary, it));
+        primary.call(taken).unwrap();
+        assert_eq!(result(primary.await_answer(waiting)) != StatementResult::SearchTooLong, is_answered);
+    }
+}
+
+#[test]
 fn a_crowd_of_waiting_writers_is_reviewed_a_turns_worth_at_a_time() {
     let mut primary = with_stock(1);
     let sharers = sharers(&mut primary, 50, 1);
