@@ -19,8 +19,8 @@ const OFFSET_FORMS: [&str; 6] = ["%:::z", "%z", "Z", "UTC", "GMT", "z"];
 /// The common names of zones, which are known in small letters too.
 const ZONES: &str = "ET CT MT PT EST EDT CST CDT MST MDT PST PDT AKST AKDT HST AST ADT NST NDT BRT ART WET WEST BST CET CEST MET MEST \
     MEZ MESZ EET EEST MSK WAT CAT EAT SAST GST PKT IST ICT WIB WITA SGT HKT PHT JST KST AWST ACST ACDT AEST AEDT NZST NZDT";
-/// The short words that may follow an hour.
-const NO_OFFSETS: &str = "UTC GMT hrs hour hours clock min mins sec secs the Uhr den uur hora horas del heure ore";
+/// The words that may follow an hour.
+const NO_OFFSETS: &str = "UTC GMT hr hrs hour hours clock min mins sec secs on of the Uhr am den uur op hora horas de del heure heures le ore";
 
 #[rustfmt::skip]
 pub(super) const GO: Parts = &[
@@ -121,17 +121,17 @@ fn translate(mut layout: &str, parts: Parts) -> Result<String> {
     Ok(format)
 }
 
-/// A word of a layout's mere text that may name a zone: a common name, one that ends as most do, or any short one after the hour.
+/// A word of a layout's mere text that may name a zone: any after the hour, and before it one that looks as zones' names do.
 fn zone_in(literal: &str, time_start: Option<usize>) -> Option<&str> {
     let is_among = |words: &str, word: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
-    let is_in_capitals = |word: &str| word.len() >= 3 && word.bytes().all(|it| it.is_ascii_uppercase());
-    let is_short = |word: &str, most| word.is_ascii() && (3..=most).contains(&word.len());
-    let words = |text| str::split(text, |it: char| !it.is_alphabetic());
-    let ends_as_zones_do = |word: &str| (is_in_capitals(word) || is_short(word, 3)) && word.ends_with(['T', 't']);
-    let anywhere = words(literal).filter(|word| is_among(ZONES, word) || ends_as_zones_do(word));
-    let after_hour =
-        words(&literal[time_start.unwrap_or(literal.len())..]).filter(|word| is_in_capitals(word) || is_short(word, 5));
-    anywhere.chain(after_hour).find(|word| !is_among(NO_OFFSETS, word))
+    let words = |text| str::split(text, |it: char| !it.is_alphabetic() && it != '/').map(|word| word.trim_matches('/'));
+    let is_abbreviation =
+        |word: &str| word.len() == 3 || word.len() > 3 && word.bytes().all(|it| it.is_ascii_uppercase());
+    let looks_like_one = |word: &&str| {
+        is_among(ZONES, word) || word.contains('/') || is_abbreviation(word) && word.ends_with(['T', 't'])
+    };
+    let after_hour = words(&literal[time_start.unwrap_or(literal.len())..]).filter(|word| word.chars().count() > 1);
+    words(literal).filter(looks_like_one).chain(after_hour).find(|word| !is_among(NO_OFFSETS, word))
 }
 
 /// Seconds may always have a fraction, so the layout's own way to ask for one is passed over.
@@ -193,6 +193,7 @@ mod tests {
             "NPT 2006-01-02 15:04",
             "2006-01-02 MSK",
             "2006-01-02 npt",
+            "2006-01-02 Europe/Berlin",
         ] {
             assert!(DateLayout::new(layout, GO).is_err(), "{layout}");
         }
