@@ -180,18 +180,19 @@ def test_a_repair_heeds_what_becomes_of_an_id_while_its_insert_is_on_the_way(own
     client.admin.command("shardCollection", pallets.full_name, key={"site": 1}, collation={"locale": "simple"})
     for low, group in (0, "g0"), (10, "g1"):
         move(client, pallets, low, low + 10, group)
-    pallets.insert_many({"_id": id, "site": 11} for id in ("untouched", "delivered", "elsewhere", "beside"))
+    pallets.insert_many({"_id": id, "site": 11} for id in ("untouched", "delivered", "elsewhere", "beside", "gone elsewhere"))
     waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
     spell, meddled = str.upper if collation else str.lower, []
 
     def meddle(name, _command, _frame):
         if name == "insert" and not meddled:
             pallets.insert_many({"_id": spell(id), "site": site} for id, site in [("delivered", 11), ("elsewhere", 1), ("beside", 12)])
+            pallets.delete_many({"_id": pallets.insert_one({"_id": spell("gone elsewhere"), "site": 2}).inserted_id})
             meddled.append(pallets.delete_one({"_id": spell("delivered"), "site": 11}).deleted_count)
 
     with losing(cluster, client, "g1"), relay(cluster, meddle) as uri:
         said = waybill("restore", "--uri", uri, "--from", tmp_path, "--lost-group", "g1", succeeds=False)
-        assert meddled == [1] and '_id "elsewhere"' in said and '_id "beside"' in said and "2 items were left out" in said
+        assert meddled == [1] and '_id "elsewhere"' in said and '_id "beside"' in said and "3 items were left out" in said
         assert {it["site"]: it["_id"] for it in pallets.find()} == {11: "untouched", 1: spell("elsewhere"), 12: spell("beside")}
         assert pallets.count_documents({}) == 3
 

@@ -13,7 +13,7 @@
 | **Each insert names a time** | One more round for each batch, and two reads in a sharded collection. Each document keeps its own outcome |
 
 The command learns every deletion up to a time, looks up the batch, and sends `unchangedSince`. The owner checks the `_id`'s places, and its collated spellings, for a later deletion, in the step that checks its keys and stores it.
-It refuses too if its history is too short, or the range has moved. The router first refuses any `_id` that has appeared in any group since that time. A refused document is judged again from the start.
+It refuses too if its history is too short, or the range has moved. The router first refuses any `_id` that has appeared in any group since that time, or that any has deleted. A refused document is judged again from the start.
 
 The router's look takes no lock. An insert in another group that is concurrent with the command can therefore end beside the restored document. That is the outcome of the restore coming first: `_id` is not unique across groups,
 so an application that finds a document missing and then inserts it has the same race with any writer, and no lock of ours would end it.

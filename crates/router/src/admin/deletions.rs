@@ -4,11 +4,15 @@
 //! and says how much is missing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use waybill_document::trusted;
-use waybill_protocol::{ChangeKind, ChangeRecord, ChangesRead, GroupId, Position, Timestamp, decode, encode, request};
+use waybill_protocol::{
+    ChangeKind, ChangeRecord, ChangesRead, CollectionId, Document, GroupId, Position, Timestamp, decode, encode,
+    request,
+};
 
 use super::AdminCommand;
 use super::outcomes::Place;
@@ -18,6 +22,8 @@ use crate::operation::perform;
 
 /// For the pages of all groups together.
 const ROUND_BYTES: usize = 8 << 20;
+/// A group shows nothing beyond a transaction that is still prepared.
+const UNDECIDED_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub struct DeletionsPage {
@@ -71,6 +77,28 @@ impl AdminCommand<'_> {
             let read_until = places.values().map(|place| place.time).min().unwrap_or(asked_at);
             Ok(DeletionsPage { deletions, resume: encode(&places).into(), asked_at, read_until, missing_until })
         })
+    }
+
+    /// All that are on record from this time to the present: each collection, and a document with the `_id`.
+    pub async fn deleted_since(&mut self, after: Timestamp) -> Result<Vec<(CollectionId, Document)>> {
+        let (mut deleted, mut resume, mut goal, mut reached) = (Vec::new(), None, None, None);
+        loop {
+            let page = self.list_deletions(after, resume).await?;
+            for deletion in &page.deletions {
+                let described = "`describe_deletion` gives both fields";
+                let collection = CollectionId(deletion.get_i64("collection").expect(described) as u32);
+                deleted.push((
+                    collection,
+                    Document::copy_from_slice(deletion.get_document("documentKey").expect(described).as_bytes()),
+                ));
+            }
+            if page.read_until > *goal.get_or_insert(page.asked_at) {
+                return Ok(deleted);
+            } else if reached.replace(page.read_until) == Some(page.read_until) {
+                self.worker().sleep(UNDECIDED_PAUSE).await;
+            }
+            resume = Some(page.resume);
+        }
     }
 }
 

@@ -1,4 +1,5 @@
-//! For inserts with `unchangedSince`: the documents that have taken their `_id`s since then, under any shard key and in any group.
+//! For inserts with `unchangedSince`: the documents that have taken their `_id`s since then, under any shard key and in any group,
+//! even if they have gone again.
 //!
 //! One that comes after this look is a twin that an application has added to the restored document, as it may to any other.
 
@@ -24,7 +25,7 @@ impl Newcomers {
     pub(super) fn check(&self, route: &Route, write: &WriteOp) -> Result<(), Cause> {
         match write {
             WriteOp::Insert(document) if !self.0.is_empty() && self.0.contains(&collated_id(route, document)?) => {
-                Err(Cause::new(Code::ChangedSince, "a document with this _id has been inserted meanwhile"))
+                Err(Cause::new(Code::ChangedSince, "a document with this _id has been inserted or deleted meanwhile"))
             }
             _ => Ok(()),
         }
@@ -50,7 +51,14 @@ impl Operation {
             let older = BTreeSet::from_iter(older.iter().map(name_of));
             present.retain(|id| !older.contains(&name_of(id)));
         }
-        Ok(Newcomers(present.iter().map(|id| collated_id(route, id)).collect::<Result<_, _>>()?))
+        let deleted = self.write_options.deleted_since.iter().filter(|(collection, _)| *collection == route.entry().id);
+        Ok(Newcomers(
+            present
+                .iter()
+                .chain(deleted.map(|(_, id)| id))
+                .map(|id| collated_id(route, id))
+                .collect::<Result<_, _>>()?,
+        ))
     }
 
     async fn list_ids(&self, route: &Arc<Route>, query: Query, yields: Yield) -> Result<Vec<Document>, Fault> {

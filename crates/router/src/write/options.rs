@@ -1,6 +1,6 @@
 //! What a command asks of all its writes.
 
-use waybill_protocol::{Change, Document, Timestamp};
+use waybill_protocol::{Change, CollectionId, Document, Timestamp};
 
 use crate::error::Cause;
 use crate::runtime::TimeLimit;
@@ -19,6 +19,8 @@ pub struct WriteOptions {
     pub sharers: Option<Vec<Document>>,
     /// `unchangedSince`: each insert fails if a document with its `_id` has come or gone since this time. It needs `sharers`.
     pub unchanged_since: Option<Timestamp>,
+    /// What any group has deleted since then: each collection, and a document with the `_id`.
+    pub deleted_since: Vec<(CollectionId, Document)>,
     /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
     /// find their receipts, and each that has none fails so.
     pub unbound: Option<Cause>,

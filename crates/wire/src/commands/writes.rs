@@ -35,8 +35,12 @@ pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Re
     operation.write_options.allows_twins = call.allows_twins()?;
     operation.write_options.sharers = sharers(call, operation.write_options.allows_twins)?;
     operation.write_options.unchanged_since = call.arguments.optional("unchangedSince")?;
-    if operation.write_options.unchanged_since.is_some() && operation.write_options.sharers.is_none() {
-        return Err(Error::new(Code::InvalidOptions, "unchangedSince needs sharesKeysWith").into());
+    if let Some(since) = operation.write_options.unchanged_since {
+        if operation.write_options.sharers.is_none() {
+            return Err(Error::new(Code::InvalidOptions, "unchangedSince needs sharesKeysWith").into());
+        }
+        call.require(|user| user.may_on_cluster(Action::Restore))?;
+        operation.write_options.deleted_since = Box::pin(operation.admin().deleted_since(since)).await?;
     }
     write_batch(call, operation, documents.into_iter().map(WriteOp::Insert).collect(), unpacked).await.map(drop)
 }
