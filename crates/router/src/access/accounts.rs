@@ -14,7 +14,7 @@ use bson::{RawArrayBuf, rawdoc};
 use rustc_hash::FxHashMap;
 use waybill_catalog::{ADMIN_DATABASE, OPERATOR, Role, User, UserName};
 use waybill_document::WorkMeter;
-use waybill_protocol::{Instant, SessionId};
+use waybill_protocol::{GroupId, Instant, SessionId, Term};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
@@ -57,6 +57,8 @@ pub(crate) struct Accounts {
     /// Numbers the reads of the catalog as they start, so that a slow one cannot undo a later one.
     reads: Counter,
     refresh_due: Mutex<Instant>,
+    /// The catalog's term when the last whole review of each `Part` began.
+    reviewed_in: Mutex<[Term; 2]>,
     has_seen_users: AtomicBool,
     pub(super) staleness: Staleness,
     pub(super) growing: DatabaseQueues,
@@ -133,7 +135,7 @@ impl Access {
     /// Compares revisions with the catalog's, and reads again only the accounts that a change has touched.
     pub(super) async fn review(&self, part: Part) -> Result<(), Cause> {
         let (accounts, revocations) = (&self.process().accounts, &self.process().revocations);
-        let sources = self.sources(part).await;
+        let (term, sources) = (self.term(GroupId::CATALOG), self.sources(part).await);
         let keys = Vec::from_iter(BTreeSet::from_iter(sources.keys().map(|(identity, _)| identity.key.as_str())));
         let (mut stored, mut pacer) = (FxHashMap::default(), self.pacer());
         // Even if it knows nobody, since other routers go by whether this one could read.
@@ -145,12 +147,18 @@ impl Access {
             }
             pacer.pause_if_due().await;
         }
+        // What a vouched disk lacks was never dropped, and a later disk may bring it back.
+        let is_same_era = !self.term(GroupId::CATALOG).was_vouched_since(lock(&accounts.reviewed_in)[part as usize]);
         let mut touched = BTreeMap::new();
         for ((identity, revision), holders) in sources {
-            match stored.get(&identity) {
+            let found = stored.get(&identity);
+            if found.is_none() && is_same_era {
+                revocations.note_dropped(identity);
+            }
+            match found {
                 Some(found) if *found == revision => continue,
                 Some(_) => {}
-                None if part == Part::Roles => revocations.note_dropped(identity),
+                None if part == Part::Roles => {}
                 // At once, since reading the others again may take long.
                 None => {
                     let read = accounts.reads.increment();
@@ -162,6 +170,7 @@ impl Access {
             touched.extend(holders.into_iter().map(|account| (account.name.clone(), account)));
         }
         self.reload(&Vec::from_iter(touched.into_values())).await?;
+        lock(&accounts.reviewed_in)[part as usize] = term;
         accounts.staleness.note_reviewed(part, self.now().instant);
         Ok(())
     }
@@ -213,7 +222,6 @@ impl Access {
         let may_have_lost_a_right =
             new.as_ref().is_none_or(|new| old.inherited.differs_from(&new.inherited) || old.roles != new.roles);
         if new.is_none() {
-            self.process().revocations.note_dropped(Identity::of_user(old));
             lock(&self.process().accounts.known).remove(&*account.name);
         }
         *current = (read, new);

@@ -96,6 +96,21 @@ fn no_router_gives_a_vouched_catalog_a_grant_that_another_may_have_revoked() {
 }
 
 #[test]
+fn a_user_that_one_vouched_disk_lacked_comes_back_with_a_later_one() {
+    let mut cluster = Cluster::new(1);
+    let earlier = cluster.store_of(GroupId::CATALOG);
+    create(&mut cluster, "clerk", ["freight".to_owned()].into_iter());
+    cluster.pass(500);
+    let later = cluster.store_of(GroupId::CATALOG);
+    for (disk, roles) in [(&later, Some(1)), (&earlier, None), (&later, Some(1))] {
+        cluster.vouch_for(GroupId::CATALOG, disk.clone());
+        cluster.pass(2000);
+        assert_eq!(roles_at_login(&mut cluster, 1, "clerk").map(|it| it.len()), roles);
+        cluster.pass(1000);
+    }
+}
+
+#[test]
 fn a_drop_is_noticed_without_reading_anybodys_roles() {
     let mut cluster = Cluster::new(1);
     create(&mut cluster, "service", (0..100).map(|number| format!("tenant{number}")));
