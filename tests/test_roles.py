@@ -202,10 +202,16 @@ def test_only_the_role_restore_can_leave_what_passes_for_an_unfinished_restore(d
     staged = [{"create": "a"}, {"insert": "a", "documents": [{}]}, {"createIndexes": "a", "indexes": [{"key": {"a": 1}, "name": "a"}]}]
     refuses(staging, {"getPermit": 1, "revoke": True}, *(it | {"permit": permit} for it in staged))
     moves = [{"renameCollection": db.open.full_name, "to": staging.a.full_name}, {"shardCollection": staging.a.full_name, "key": {"a": 1}}]
+    refuses(anyone.admin, {"updateZoneKeyRange": staging.a.full_name, "min": {"a": 1}, "max": {"a": 2}, "zone": "north"})
     refuses(anyone.admin, *(it | {"permit": permit} for it in moves))
     restorer = user("restore@admin")[db.name]
     restorer.command("create", "closed", restoring="adding")
     restorer.command("drop", "closed")
+    lookalike, staging = anyone.WAYBILL_UNFINISHED_RESTORE, restorer.client[staging.name]
+    lookalike.a.insert_one({})
+    staging.command("create", "a", permit=staging.command("getPermit")["permit"])
+    for database in staging, lookalike:
+        database.command("dropDatabase")
 
 
 def test_roles_are_described_and_bad_ones_refused(db, holder):

@@ -5,7 +5,8 @@
 
 use bson::{cstr, rawdoc};
 use waybill_catalog::{
-    ADMIN_DATABASE, CollectionEntry, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling,
+    ADMIN_DATABASE, CollectionEntry, LOCAL_DATABASE, STAGING_DATABASE, SystemCollection, check_unreserved, database_of,
+    next_spelling,
 };
 use waybill_document::{Code, trusted};
 
@@ -27,7 +28,7 @@ impl Ddl {
 
     /// An import's database is the operator's choice, and so may be mistyped. That of a restore's placeholder is the backup's.
     pub(super) async fn admit_import(&self, new: &CollectionEntry) -> Result<(), Cause> {
-        if !self.is_tool() || new.is_restoring() {
+        if !self.is_tool() || new.is_restoring() || database_of(&new.namespace) == STAGING_DATABASE {
             return Ok(());
         }
         Box::pin(self.check_spelling(database_of(&new.namespace))).await

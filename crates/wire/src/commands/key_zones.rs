@@ -45,12 +45,10 @@ pub(super) async fn configure_balancing(call: &mut Call<'_>, operation: &mut Ope
     operation.ddl().set_collection_balancing(namespace, is_on).await
 }
 
-/// A restore may place only what it is loading.
+/// A restore may place only what it is loading, and nobody else may, since a range makes its collection.
 fn require_placing(call: &mut Call<'_>) -> Result<()> {
     let is_staged = call.subject().is_ok_and(|namespace| database_of(namespace) == STAGING_DATABASE);
-    call.require(|user| {
-        user.may_on_cluster(Action::ManageCluster) || is_staged && user.may_on_cluster(Action::Restore)
-    })?;
+    call.require(|user| user.may_on_cluster(if is_staged { Action::Restore } else { Action::ManageCluster }))?;
     Ok(())
 }
 
