@@ -239,6 +239,10 @@ impl Cluster {
     pub(crate) fn put_record(&mut self, id: GroupId, key: &[u8], value: &[u8]) {
         let mut batch = waybill_storage::Batch::default();
         batch.push(waybill_storage::Mutation::Put { table: waybill_storage::Table::Records, key, value });
+        self.apply(id, batch);
+    }
+
+    pub(crate) fn apply(&mut self, id: GroupId, batch: waybill_storage::Batch) {
         self.groups.get_mut(&id).unwrap().store.apply_entry(&batch.into_entry()).unwrap();
     }
 

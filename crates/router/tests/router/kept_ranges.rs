@@ -6,16 +6,18 @@ use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{KeptRange, NEWEST_FORMAT, Request, Timestamp, Transfer, encode};
 use waybill_router::*;
+use waybill_storage::MemoryStore;
 
 use crate::arrivals::{all_ids, site};
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
-/// Site 0 has gone from g0 to g1, which has a member down.
-fn with_kept_range() -> Cluster {
+/// Site 0 has gone from g0 to g1, which has a member down. Also gives that member's disk.
+fn with_kept_range() -> (Cluster, MemoryStore) {
     let balancer_period = Some(Duration::from_millis(100));
     let mut cluster = Cluster::configured(3, |it| Config { newest_format: 31, balancer_period, ..it }).with_pallets();
     cluster.pass(500);
+    let lagging = cluster.store_of(G1);
     cluster.requests.clear();
     let step = |request: &Request| if let Request::Transfer(step) = request { Some(*step.clone()) } else { None };
     cluster
@@ -37,7 +39,7 @@ fn with_kept_range() -> Cluster {
     cluster.leave_a_member_behind(G1);
     cluster.heal();
     cluster.upgrade_routers();
-    cluster
+    (cluster, lagging)
 }
 
 fn is_check(step: &Transfer) -> bool {
@@ -57,7 +59,7 @@ fn copies_in_donor(cluster: &mut Cluster) -> u64 {
 
 #[test]
 fn a_range_that_was_kept_is_swept_and_no_document_is_lost() {
-    let mut cluster = with_kept_range();
+    let (mut cluster, _) = with_kept_range();
     cluster.elect(G0);
     cluster.elect(G1);
     assert_eq!(finalize(&mut cluster), Ok(()));
@@ -65,4 +67,11 @@ fn a_range_that_was_kept_is_swept_and_no_document_is_lost() {
     assert_eq!(cluster.read_all().unwrap().len(), all_ids().len());
     cluster.try_to_move(site(0), "g0").unwrap();
     assert_eq!(cluster.read_all().unwrap().len(), all_ids().len());
+}
+
+#[test]
+fn a_vouched_member_that_lacks_the_range_gives_no_short_answer() {
+    let (mut cluster, lagging) = with_kept_range();
+    cluster.vouch_for(G1, lagging);
+    assert_eq!(cluster.read_all(), Err(Code::RangeLost));
 }

@@ -10,11 +10,11 @@ use bytes::Bytes;
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{
-    Change, CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_NUMBERS, Query, Read, Request, SessionId,
-    Target, TransactionId,
+    Change, CommitRequest, Document, GroupId, NEWEST_FORMAT, Outcomes, PACK_BLOCKS, PACK_NUMBERS, Pack, Query, Read,
+    Request, SessionId, Target, TransactionId, decode, encode,
 };
 use waybill_router::{Config, Inquiry, Mode, RangeChoice, RemovalState, Sought, Status};
-use waybill_storage::Table;
+use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -173,21 +173,45 @@ fn rows(cluster: &Cluster, group: GroupId) -> [usize; 2] {
     [b"l", b"M"].map(|kind| cluster.rows(group, Table::Records, kind))
 }
 
+/// Stores the group's closed blocks as format 31 did: a row for each, with five bitmaps. It has no primary afterwards.
+fn loosen(cluster: &mut Cluster, group: GroupId) {
+    cluster.lose_primary(group);
+    let (store, mut batch) = (cluster.store_of(group), Batch::default());
+    let mut packs =
+        store.scan(Scan { table: Table::Records, start: b"M", end: b"N", reverse: false, one_document: false });
+    while packs.advance().unwrap() {
+        let ((session, index), (_, pack)) =
+            (packs.key()[1..].split_at(16), decode::<(u64, Pack)>(packs.value()).unwrap());
+        let first = u64::from_be_bytes(index.try_into().unwrap()) * PACK_BLOCKS;
+        for (block, fates) in (first..first + PACK_BLOCKS).filter_map(|block| Some((block, pack.get(block)?))) {
+            let bitmaps = [fates.committed, fates.written, fates.refused, fates.vetoed, fates.abstained];
+            let (key, value) = ([b"l", session, &block.to_be_bytes()].concat(), encode(&bitmaps.map(|it| it.to_vec())));
+            batch.push(Mutation::Put { table: Table::Records, key: &key, value: &value });
+        }
+        batch.push(Mutation::Delete { table: Table::Records, key: packs.key() });
+    }
+    cluster.apply(group, batch);
+}
+
 #[test]
-fn a_listing_of_packs_is_exact_through_an_upgrade_and_elections() {
+fn an_old_ledger_is_packed_through_elections() {
     let (mut cluster, mut history) = (with_format(32), History::default());
     history.extend(&mut cluster, 70);
     history.fence_ahead(&mut cluster);
     cluster.pass(1000);
     history.check(&mut cluster);
+    finalize(&mut cluster);
     // The check has tried the fenced numbers. The session goes on in the block of the last.
     history.highest[0] = history.fenced.last().unwrap().number;
 
+    [G0, G1, G2].into_iter().for_each(|group| loosen(&mut cluster, group));
+    assert!(matches!(rows(&cluster, G0), [(10..), 0]));
+    // Each step then packs one row.
     cluster.rows_per_turn = 1;
     [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
-    finalize(&mut cluster);
     let (mut listing, before) = (Listing::certain(), history.commits());
-    while listing.turn(&mut cluster) {
+    assert!(rows(&cluster, G0)[0] > 0);
+    while listing.turn(&mut cluster) || rows(&cluster, G0)[0] > 0 {
         history.extend(&mut cluster, 1);
         cluster.elect(G0);
         cluster.pass(25);
