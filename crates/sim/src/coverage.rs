@@ -71,7 +71,6 @@ paths! {
     DiskWait,
     RangeHandedOver,
     OrphanDeleted,
-    LedgerPacked,
     EarlySuspicion,
     StepDown,
     Handover,

@@ -76,7 +76,6 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
         [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS, &STRAY_PATHS, &SECONDARY_PATHS]
             .concat()
             .contains(path)
-            || *path == Path::LedgerPacked
     };
     assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));
 }
@@ -176,8 +175,7 @@ fn reads_on_secondaries_keep_the_promises() {
 
 #[test]
 fn an_upgrade_is_finalised_through_faults() {
-    let batch = passing(UPGRADE_SEEDS.take(30).chain((WATCHED_SEEDS + UPGRADE_SEEDS.start..).take(8)));
-    assert_reached(&batch, [Path::LedgerPacked].into_iter());
+    passing(UPGRADE_SEEDS.take(30).chain((WATCHED_SEEDS + UPGRADE_SEEDS.start..).take(8)));
 }
 
 #[test]

@@ -448,7 +448,6 @@ impl World {
             coverage.add(Path::Overloaded, shard.overloaded);
             coverage.add(Path::DiskWait, shard.disk_waits);
             coverage.add(Path::RangeHandedOver, shard.ranges_handed_over);
-            coverage.add(Path::LedgerPacked, shard.ledger_rows_packed);
             coverage.add(Path::OrphanDeleted, shard.orphans_deleted);
         }
         coverage.add(Path::EarlySuspicion, counters.early_suspicions);
