@@ -1,0 +1,13 @@
+# A rolling restart ended Go's stream
+
+*2027-01-10 · operations · fixed*
+
+**Found by** the independent check of clients, 2027-01-10.
+
+**How it showed.** Four of four streams ended, whose consumers took 0.2 s for an event.
+
+**Cause.** A leaving router's replies cleared the driver's pool while the consumer was busy.
+
+**Fix.** It went with [sending drivers away only if it helps](../../decisions/leaving-drivers-their-pools.md), which was written without this script.
+
+**Test.** `tests/test_drivers_writes.py` and `tests/test_cut_off_streams.py` guard that change. See also [the script](../../../tests/bugs/operations/rolling_restart_ends_gos_stream.py).
