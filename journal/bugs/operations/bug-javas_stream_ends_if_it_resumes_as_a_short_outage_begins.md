@@ -8,6 +8,6 @@
 
 **Cause.** A router that was cut off refused the stream's one attempt to resume, though no other could serve.
 
-**Fix.** It went with [sending drivers away only if it helps](../../decisions/leaving-drivers-their-pools.md), which was written without this script.
+**Fix.** It went with [sending drivers away only if it helps](../../decisions/leaving-drivers-their-pools.md). Which part of that ended it was not traced.
 
 **Test.** `tests/test_drivers_writes.py` and `tests/test_cut_off_streams.py` guard that change. See also [the script](../../../tests/bugs/operations/javas_stream_ends_if_it_resumes_as_a_short_outage_begins.py).

@@ -8,6 +8,6 @@
 
 **Cause.** A failed `hello` cleared the driver's pool, and its retry dropped the call's later runs, as the synchronous driver's does.
 
-**Fix.** It went with [sending drivers away only if it helps](../../decisions/leaving-drivers-their-pools.md), which was written without this script.
+**Fix.** It went with [sending drivers away only if it helps](../../decisions/leaving-drivers-their-pools.md). Which part of that ended it was not traced.
 
 **Test.** `tests/test_drivers_writes.py` and `tests/test_cut_off_streams.py` guard that change. See also [the script](../../../tests/bugs/retries/asynchronous_pymongos_bulk_write_is_acknowledged_and_half_applied.py).
