@@ -8,6 +8,6 @@
 
 **Cause.** It is the driver's alone. Once one broken connection has cleared its pool, version 7.8 returns the others' errors before it labels them.
 
-**Fix.** None is possible in a server that has been killed. The manual now says that a network error leaves the outcome unknown, whatever its labels.
+**Fix.** None is possible in a server that has been killed. The manual now says that a network error with no label leaves the outcome unknown.
 
 **Test.** As an expected failure, [the script](../../../tests/bugs/retries/nodes_committed_transaction_fails_with_no_label_when_its_router_is_killed.py).
