@@ -61,7 +61,7 @@ test-pymongo-suite: test-tools build
 # Each open one is expected to fail. Those that load the machine come last, so that they sway no other's verdict.
 test-open-bugs: test-tools build
 	.venv/bin/python -m pytest tests/bugs -m "not timing" --numprocesses $$(($$(nproc) / 3)) --maxschedchunk 1 -rfsX --durations 10
-	.venv/bin/python -m pytest tests/bugs -m timing --numprocesses $$(($$(nproc) / 6)) --maxschedchunk 1 -rfsX --durations 10
+	.venv/bin/python -m pytest tests/bugs -m timing --numprocesses $$(($$(nproc) / 3)) --maxschedchunk 1 -rfsX --durations 10
 
 fuzz:
 	@scripts/fuzz $(ARGS)

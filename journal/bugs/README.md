@@ -153,8 +153,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`migrate` cannot carry a `prepareUnique` index with duplicates to MongoDB](backups/bug-migration_to_mongodb_never_ends_beside_a_prepared_unique_index.md) | 2027-01-09 | fixed |
 | [`restore --drop` erased half of a transaction, and called it committed](backups/bug-restore_drop_erases_a_commit_and_calls_it_committed.md) | 2027-01-09 | fixed |
 | [`restore --drop` showed a view with another collation as empty](backups/bug-restore_drop_shows_a_view_with_another_collation_empty.md) | 2027-01-09 | fixed |
-| [`secondary` finds no server with `replica_set`](backups/bug-report_on_a_backup_finds_no_server_with_replica_set.md) | 2027-01-09 | fixed |
+| [`secondary` finds no server with `replica_set`](backups/bug-report_on_a_backup_finds_no_server_with_replica_set.md) | 2027-01-09 | open |
 | [mongorestore could not restore mongodump's dump of a time series](backups/bug-mongorestore_of_a_dump_with_a_time_series_empties_collections.md) | 2027-01-09 | fixed |
+| [A backup during a refinement takes an orphan for a document](backups/bug-backup_during_a_refinement_takes_an_orphan_for_a_document.md) | 2027-01-10 | fixed |
+| [A backup leaves out a document with an array in the refined key](backups/bug-backup_leaves_out_a_document_with_an_array_in_the_refined_key.md) | 2027-01-10 | fixed |
 | [A failed `import --drop` empties MongoDB's time series if its options differ](backups/bug-failed_import_drop_empties_a_time_series_with_other_options.md) | 2027-01-10 | fixed |
 | [A follower that died at its start left an emptied source its old users](backups/bug-killed_follower_leaves_an_emptied_source_its_old_users.md) | 2027-01-10 | fixed |
 | [A global index made an export fail in MongoDB](backups/bug-global_index_makes_an_export_fail_in_mongodb.md) | 2027-01-10 | fixed |
@@ -170,11 +172,15 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
 | [An import doubled a key that its target guards](backups/bug-import_doubles_a_key_that_its_target_guards.md) | 2027-01-10 | fixed |
 | [An import ignored an offset of whole hours](backups/bug-import_ignores_an_offset_of_whole_hours.md) | 2027-01-10 | fixed |
+| [An import of a dump with a view makes a database that differs only in case (open)](backups/bug-import_of_a_dump_with_a_view_makes_a_database_that_differs_only_in_case.md) | 2027-01-10 | open |
 | [An import or a migration brings back a hashed key's dropped index](backups/bug-import_mistakes_another_index_for_that_of_a_hashed_key.md) | 2027-01-10 | fixed |
 | [An import stored a column of decimal commas as text](backups/bug-import_stores_decimal_commas_as_text.md) | 2027-01-10 | fixed |
+| [An import took a rare zone in small letters for UTC](backups/bug-import_takes_a_rare_zone_in_small_letters_for_utc.md) | 2027-01-10 | fixed |
 | [An import took a short zone name for UTC](backups/bug-import_takes_a_short_zone_name_for_utc.md) | 2027-01-10 | fixed |
+| [An import took a zone's full name for UTC](backups/bug-import_takes_a_zones_full_name_for_utc.md) | 2027-01-10 | fixed |
 | [An import with the wrong delimiter stored whole rows](backups/bug-import_with_the_wrong_delimiter_stores_whole_rows.md) | 2027-01-10 | fixed |
 | [Each segment of an archive listed the whole ledger](backups/bug-each_segment_of_an_archive_lists_the_whole_ledger.md) | 2027-01-10 | fixed |
+| [One damaged object spoiled every base of an archive](backups/bug-one_damaged_object_spoils_every_base_of_an_archive.md) | 2027-01-10 | fixed |
 | [One reset upload began a base again](backups/bug-one_reset_upload_begins_a_base_again.md) | 2027-01-10 | fixed |
 | [Tools waited ten seconds for a first router that hung](backups/bug-tools_wait_for_a_first_router_that_hangs.md) | 2027-01-10 | fixed |
 
@@ -283,11 +289,14 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`explain` showed an index that a view's reader did not get](indexes/bug-explain_shows_an_index_that_a_views_reader_does_not_get.md) | 2027-01-09 | fixed |
 | [`validate` called a sound capped collection invalid](indexes/bug-validate_calls_a_sound_capped_collection_invalid.md) | 2027-01-09 | fixed |
 | [A TTL index named like a conversion never expired](indexes/bug-ttl_index_named_like_a_conversion_never_expires.md) | 2027-01-10 | fixed |
+| [A build that meets a duplicate says that a group lost the index](indexes/bug-build_that_meets_a_duplicate_says_that_a_group_lost_the_index.md) | 2027-01-10 | fixed |
 | [A capped collection's index ordered ties by `_id`](indexes/bug-capped_collections_index_orders_ties_by_id.md) | 2027-01-10 | fixed |
 | [A duplicate that a vouched disk brought back was only logged](indexes/bug-vouched_duplicate_is_only_logged.md) | 2027-01-10 | fixed |
 | [A global index on `_id` said ok and did nothing](indexes/bug-global_index_on_id_says_ok_and_does_nothing.md) | 2027-01-10 | fixed |
 | [A partial index of 0.3.0 missed places after the upgrade](indexes/bug-partial_index_of_the_last_release_misses_places_after_the_upgrade.md) | 2027-01-10 | fixed |
 | [A text index of 0.3.0 went on missing words](indexes/bug-text_index_of_an_earlier_release_misses_words.md) | 2027-01-10 | fixed |
+| [A transaction's batch blames the wrong duplicate](indexes/bug-transactions_batch_blames_the_wrong_duplicate.md) | 2027-01-10 | fixed |
+| [An `updateMany` that closes a gap meets a false duplicate](indexes/bug-update_many_that_closes_a_gap_meets_a_false_duplicate.md) | 2027-01-10 | fixed |
 
 ## Limits
 
@@ -461,16 +470,22 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`given-up` called moved documents deleted](lost-groups/bug-given_up_calls_moved_documents_deleted.md) | 2027-01-09 | fixed |
 | [A backup omits a lost range of a collection that is dropped meanwhile](lost-groups/bug-backup_omits_a_lost_range_of_a_collection_dropped_meanwhile.md) | 2027-01-10 | fixed |
 | [A backup omits a range that a vouched image lacks](lost-groups/bug-backup_omits_a_range_that_a_vouched_image_lacks.md) | 2027-01-10 | fixed |
+| [A lost group's restore doubled a key until an upgrade was finalised](lost-groups/bug-lost_group_restore_doubles_a_key_until_finalize.md) | 2027-01-10 | fixed |
+| [A lost group's restore refuses the backup that its cluster was restored from (open)](lost-groups/bug-lost_group_restore_refuses_the_backup_that_its_cluster_was_restored_from.md) | 2027-01-10 | open |
+| [A lost group's restore stored a document twice](lost-groups/bug-lost_group_restore_stores_a_document_twice.md) | 2027-01-10 | fixed |
+| [A lost group's restore undid a deletion in another group](lost-groups/bug-lost_group_restore_undoes_a_deletion_in_another_group.md) | 2027-01-10 | fixed |
+| [A lost group's restore undid deletions that were made while it ran](lost-groups/bug-lost_group_restore_undoes_deletions_made_while_it_runs.md) | 2027-01-10 | fixed |
 | [A member that dies during a move is vouched for](lost-groups/bug-member_that_dies_during_a_move_is_vouched_for.md) | 2027-01-10 | fixed |
 | [A prepare of format 29 was taken on unsettled](lost-groups/bug-prepare_of_format_29_is_taken_on_unsettled.md) | 2027-01-10 | fixed |
 | [A retry ran twice once a range's loss was accepted](lost-groups/bug-retry_runs_twice_after_a_range_is_lost.md) | 2027-01-10 | fixed |
 | [A vouched catalog forgets a group's key zones](lost-groups/bug-vouched_catalog_forgets_a_groups_zones.md) | 2027-01-10 | fixed |
 | [A vouched disk brings an array back into a refined shard key](lost-groups/bug-vouched_disk_has_an_array_in_a_refined_key.md) | 2027-01-10 | fixed |
 | [A vouched disk hides a duplicate under a converted index](lost-groups/bug-vouched_disk_hides_a_duplicate_under_a_converted_index.md) | 2027-01-10 | fixed |
-| [A vouched group sweeps a document whose former key has moved (open)](lost-groups/bug-vouched_group_sweeps_a_document_whose_former_key_has_moved.md) | 2027-01-10 | open |
+| [A vouched group sweeps a document whose former key has moved](lost-groups/bug-vouched_group_sweeps_a_document_whose_former_key_has_moved.md) | 2027-01-10 | fixed |
 | [A vouched image from before a move serves the range as empty](lost-groups/bug-vouched_image_from_before_a_move_serves_the_range_as_empty.md) | 2027-01-10 | fixed |
 | [A vouched recipient lacks what a removed group sent it](lost-groups/bug-vouched_recipient_lacks_what_a_removed_group_sent_it.md) | 2027-01-10 | fixed |
 | [A vouching drops a unique index everywhere](lost-groups/bug-vouching_drops_a_unique_index_everywhere.md) | 2027-01-10 | fixed |
+| [An early vouching was accepted, and left no primary](lost-groups/bug-early_vouching_is_accepted_and_leaves_no_primary.md) | 2027-01-10 | fixed |
 | [The broken index of a unique shard key stops writes for good](lost-groups/bug-broken_index_of_a_unique_shard_key_stops_writes_for_good.md) | 2027-01-10 | fixed |
 
 ## Operations
@@ -523,8 +538,20 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`cluster up` ignored settings while the cluster ran](operations/bug-cluster_up_ignores_settings_while_the_cluster_runs.md) | 2027-01-09 | fixed |
 | [`node --check` passed settings that no node starts with](operations/bug-node_check_passes_settings_that_no_node_starts_with.md) | 2027-01-09 | fixed |
 | [`node --check` took a log for the node's mark](operations/bug-check_takes_a_log_for_the_mark.md) | 2027-01-09 | fixed |
+| [A cluster that was wholly down paged nobody](operations/bug-cluster_that_is_wholly_down_pages_nobody.md) | 2027-01-10 | fixed |
 | [A refused unique index raised no alert](operations/bug-refused_unique_index_raises_no_alert.md) | 2027-01-10 | fixed |
+| [A rolling restart ended Go's stream](operations/bug-rolling_restart_ends_gos_stream.md) | 2027-01-10 | fixed |
+| [A rolling restart soon after a router's pause failed commands](operations/bug-rolling_restart_soon_after_a_routers_pause_fails_commands.md) | 2027-01-10 | fixed |
+| [A short outage ended Go's stream while it handled a batch](operations/bug-short_outage_ends_gos_stream_while_it_handles_a_batch.md) | 2027-01-10 | fixed |
+| [A short outage ended streams and transactions behind a load balancer](operations/bug-short_outage_ends_streams_and_transactions_behind_a_load_balancer.md) | 2027-01-10 | fixed |
+| [A short outage ended the stream of a busy client](operations/bug-short_outage_ends_the_stream_of_a_busy_client.md) | 2027-01-10 | fixed |
+| [A short outage failed Java's transactions that waited for a connection](operations/bug-short_outage_fails_javas_transactions_that_wait_for_a_connection.md) | 2027-01-10 | fixed |
+| [A stream with lookups gave no empty batches while a group was away](operations/bug-stream_with_lookups_gives_no_empty_batches_while_a_group_is_away.md) | 2027-01-10 | fixed |
 | [After a failover, the lag was the whole log](operations/bug-lag_is_the_whole_log_after_a_failover.md) | 2027-01-10 | fixed |
+| [An undone upgrade ignored every live setting after a retention of zero](operations/bug-undone_upgrade_ignores_every_live_setting_after_a_retention_of_zero.md) | 2027-01-10 | fixed |
+| [Java's stream ended if it resumed as a short outage began](operations/bug-javas_stream_ends_if_it_resumes_as_a_short_outage_begins.md) | 2027-01-10 | fixed |
+| [Node's compressed command never returns after its router is killed (open)](operations/bug-nodes_compressed_command_never_returns_after_its_router_is_killed.md) | 2027-01-10 | open |
+| [The default time limit ended a stream in a short outage](operations/bug-default_time_limit_ends_a_stream_in_a_short_outage.md) | 2027-01-10 | fixed |
 | [`$currentOp` did not say whose an idle transaction was](operations/bug-idle_transaction_has_no_owner_in_current_op.md) | 2027-01-10 | fixed |
 | [`cluster status` exited 0 while a group had no primary](operations/bug-status_exits_0_with_no_primary.md) | 2027-01-10 | fixed |
 
@@ -698,7 +725,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Going back to 0.3.0 strands a replacement that formed its group again](replication/bug-going_back_strands_a_replacement_that_formed_its_group_again.md) | 2027-01-09 | fixed |
 | [Nodes that were no members spoke for one, and an empty node passed two members over](replication/bug-strangers-speak-for-a-member.md) | 2027-01-09 | fixed |
 | [Two old machines and one old disk of three lost writes](replication/bug-two_old_machines_and_one_old_disk_of_three_lose_writes.md) | 2027-01-09 | fixed |
+| [A group whose members are replaced while routers are stopped is never found again (open)](replication/bug-group_whose_members_are_replaced_while_routers_are_stopped_is_never_found_again.md) | 2027-01-10 | open |
 | [A new router followed the catalog's replaced machine](replication/bug-new_router_follows_the_catalogs_replaced_machine.md) | 2027-01-10 | fixed |
+| [A restored secondary confirmed a deposed primary's read](replication/bug-restored_secondary_confirms_a_deposed_primarys_read.md) | 2027-01-10 | fixed |
 | [One machine's uptime leaps, and stops both its peers](replication/bug-one_machines_uptime_leaps_and_stops_both_its_peers.md) | 2027-01-10 | fixed |
 
 ## Retries
@@ -745,6 +774,22 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A write that was called aborted makes its collection](retries/bug-write_that_was_called_aborted_makes_its_collection.md) | 2027-01-09 | fixed |
 | [The status hid the full disk of a restarted node](retries/bug-status_hides_the_full_disk_of_a_restarted_node.md) | 2027-01-09 | fixed |
 | [The status hid the member that an interrupted replacement needed](retries/bug-status_hides_the_member_that_an_interrupted_replacement_needs.md) | 2027-01-09 | fixed |
+| [A lost retryable write was still called committed](retries/bug-lost_retryable_write_is_still_called_committed.md) | 2027-01-10 | fixed |
+| [A paused router gave up on claim replicas that were well](retries/bug-paused_router_gives_up_on_its_claim_replicas.md) | 2027-01-10 | fixed |
+| [A status by `$currentOp`'s ID called a live transaction aborted](retries/bug-status_by_current_ops_id_calls_a_live_transaction_aborted.md) | 2027-01-10 | fixed |
+| [Asynchronous PyMongo's bulk write was acknowledged and half applied](retries/bug-asynchronous_pymongos_bulk_write_is_acknowledged_and_half_applied.md) | 2027-01-10 | fixed |
+| [Go showed `NoWritesPerformed` for an update that was applied](retries/bug-go_shows_no_writes_performed_for_an_update_that_was_applied.md) | 2027-01-10 | fixed |
+| [Go's `WithTransaction` commits twice when routers die together](retries/bug-gos_with_transaction_commits_twice_when_routers_die_together.md) | 2027-01-10 | open |
+| [Go's bulk write inserted a document twice after a router was killed](retries/bug-gos_bulk_write_inserts_a_document_twice_after_a_router_is_killed.md) | 2027-01-10 | fixed |
+| [Java's bulk write was acknowledged and lost after a short outage](retries/bug-java_bulk_write_is_acknowledged_and_lost_after_a_short_outage.md) | 2027-01-10 | fixed |
+| [Node's batch without a number was applied twice](retries/bug-nodes_batch_without_a_number_is_applied_twice_after_a_restart_and_a_crash.md) | 2027-01-10 | fixed |
+| [Node's bulk write applied a batch twice in an orderly restart](retries/bug-nodes_bulk_write_applies_a_batch_twice_in_its_routers_orderly_restart.md) | 2027-01-10 | fixed |
+| [Node's committed transaction fails with no label when its router is killed (open)](retries/bug-nodes_committed_transaction_fails_with_no_label_when_its_router_is_killed.md) | 2027-01-10 | open |
+| [Node's writes side by side in one session were acknowledged and lost](retries/bug-nodes_writes_side_by_side_in_one_session_are_acknowledged_and_lost.md) | 2027-01-10 | fixed |
+| [PyMongo leaves out a part of a bulk write when its router is killed](retries/bug-pymongos_transaction_commits_half_of_a_bulk_write_after_a_router_hangs_and_is_killed.md) | 2027-01-10 | open |
+| [PyMongo reported a refusal for a bulk write that its retry applied](retries/bug-pymongo_reports_a_refusal_for_a_bulk_write_that_its_retry_applied.md) | 2027-01-10 | fixed |
+| [PyMongo's bulk write was half applied after a short outage](retries/bug-pymongos_bulk_write_is_acknowledged_and_half_applied_after_a_short_outage.md) | 2027-01-10 | fixed |
+| [`NoWritesPerformed` was shown for a bulk write that had written](retries/bug-no_writes_performed_is_shown_for_a_bulk_write_that_has_written.md) | 2027-01-10 | fixed |
 
 ## Security
 
@@ -786,9 +831,18 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`migrate --drop` took a collection out of its zones](security/bug-migration_with_drop_takes_a_collection_out_of_its_zones.md) | 2027-01-09 | fixed |
 | [`readSnapshot` showed what a view hides](security/bug-read_snapshot_shows_what_a_view_hides.md) | 2027-01-09 | fixed |
 | [`waybill certificates` overwrote the authority's key](security/bug-certificates_overwrites_the_authoritys_key.md) | 2027-01-09 | fixed |
+| [A cluster manager stopped every backup by a zone range](security/bug-cluster_manager_stops_every_backup_by_a_zone_range.md) | 2027-01-10 | fixed |
+| [A database named like the staging one stopped every restore](security/bug-database_named_like_the_staging_one_stops_every_restore.md) | 2027-01-10 | fixed |
+| [A dropped user went on writing beside accounts with many roles](security/bug-dropped_user_goes_on_writing_beside_accounts_with_many_roles.md) | 2027-01-10 | fixed |
+| [A read at a past time showed what a view now hides](security/bug-read_at_a_past_time_shows_what_a_view_now_hides.md) | 2027-01-10 | fixed |
 | [A reload took a public certificate that had expired](security/bug-reload_accepts_a_public_certificate_that_has_expired.md) | 2027-01-10 | fixed |
+| [A role without the action could refine a shard key](security/bug-role_without_the_action_can_refine_a_shard_key.md) | 2027-01-10 | fixed |
 | [A router without `auth` described itself while the catalog was down](security/bug-router_without_auth_describes_itself_while_the_catalog_is_down.md) | 2027-01-10 | fixed |
 | [A router without `auth` served everyone](security/bug-router_without_auth_serves_everyone.md) | 2027-01-10 | fixed |
+| [A second vouching made routers delete users that nobody had dropped](security/bug-second_vouching_makes_routers_delete_users_that_nobody_dropped.md) | 2027-01-10 | fixed |
+| [A user of one database stopped every backup](security/bug-user_of_one_database_stops_every_backup.md) | 2027-01-10 | fixed |
+| [A vouched catalog let a dropped user log in](security/bug-vouched_catalog_lets_a_dropped_user_log_in.md) | 2027-01-10 | fixed |
+| [A vouching gave a user a revoked role that the disk never had](security/bug-vouching_gives_a_user_back_a_revoked_role_that_the_disk_never_had.md) | 2027-01-10 | fixed |
 
 ## Sharding
 
@@ -868,11 +922,52 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Removing a group of two zones discarded all history](sharding/bug-removing_a_group_of_two_zones_discards_all_history.md) | 2027-01-09 | fixed |
 | [Removing two groups discarded history that was held](sharding/bug-removing_two_groups_discards_history_that_is_held.md) | 2027-01-09 | fixed |
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
+| [A copy for a new shard key gives exact indexes the collection's collation](sharding/bug-copy_for_a_new_shard_key_gives_exact_indexes_the_collections_collation.md) | 2027-01-10 | fixed |
 | [A group that is receiving a range is called jumbo](sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md) | 2027-01-10 | fixed |
+| [A restored refined key lets upserts race](sharding/bug-restored_refined_key_lets_upserts_race.md) | 2027-01-10 | fixed |
 | [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
 | [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
 | [An archive doubts the last writes of a removed group](sharding/bug-archive_doubts_the_last_writes_of_a_removed_group.md) | 2027-01-10 | fixed |
+| [Changing a shard key brings deleted documents back](sharding/bug-changing_a_shard_key_brings_deleted_documents_back.md) | 2027-01-10 | fixed |
+| [Changing a shard key loses writes that bypass validation](sharding/bug-changing_a_shard_key_loses_writes_that_bypass_validation.md) | 2027-01-10 | fixed |
 | [Sharding a new collection went through every live session](sharding/bug-sharding_a_new_collection_lists_every_session.md) | 2027-01-10 | fixed |
+| [`$merge` after a refinement inserts twins](sharding/bug-merge_after_a_refinement_inserts_twins.md) | 2027-01-10 | fixed |
+| [`$merge` on an idle router matches by a dropped index](sharding/bug-merge_on_an_idle_router_matches_by_a_dropped_index.md) | 2027-01-10 | fixed |
+
+## Standby
+
+| Page | Date | Status |
+|---|---|---|
+| [A backup of a standby let its latest writes apply twice](standby/bug-backup_of_a_standby_lets_its_writes_apply_twice.md) | 2027-01-10 | fixed |
+| [A batch that a switch cut in two was refused as a whole](standby/bug-batch_half_applied_at_a_switch_is_refused_as_a_whole.md) | 2027-01-10 | fixed |
+| [A change stream on a standby left out changes](standby/bug-stream_on_a_standby_leaves_out_changes.md) | 2027-01-10 | fixed |
+| [A dropped user stayed logged in on the standby](standby/bug-dropped_user_stays_logged_in_on_the_standby.md) | 2027-01-10 | fixed |
+| [A fast clock hid the standby's lag long after](standby/bug-a_fast_clock_hides_the_standbys_lag_long_after.md) | 2027-01-10 | fixed |
+| [A planned switch lost an acknowledged `$out`](standby/bug-planned_switch_loses_an_acknowledged_out.md) | 2027-01-10 | fixed |
+| [A planned switch lost an acknowledged drop of a database](standby/bug-planned_switch_loses_an_acknowledged_drop_of_a_database.md) | 2027-01-10 | fixed |
+| [A planned switch made aborted transactions unknown for good](standby/bug-planned_switch_makes_aborted_transactions_unknown_for_good.md) | 2027-01-10 | fixed |
+| [A planned switch to a full standby stopped both clusters](standby/bug-planned_switch_to_a_full_standby_stops_both_clusters.md) | 2027-01-10 | fixed |
+| [A promotion gave up on a healthy source that was far away](standby/bug-promotion_gives_up_on_a_healthy_source_that_is_far_away.md) | 2027-01-10 | fixed |
+| [A promotion left a source with a silent group taking writes](standby/bug-promotion_leaves_a_source_with_a_silent_group_taking_writes.md) | 2027-01-10 | fixed |
+| [A promotion that waited for a vouching hid the standby's loss](standby/bug-promotion_that_waits_for_a_vouching_hides_the_standbys_loss.md) | 2027-01-10 | fixed |
+| [A promotion while catching up kept a dropped user](standby/bug-promotion_while_catching_up_keeps_a_dropped_user.md) | 2027-01-10 | fixed |
+| [A restore on the source took the standby's key zones away](standby/bug-restore_on_the_source_takes_the_standbys_key_zones_away.md) | 2027-01-10 | fixed |
+| [A revoked right stayed on a standby that had the role](standby/bug-right_revoked_on_the_source_stays_on_a_standby_that_had_the_role.md) | 2027-01-10 | fixed |
+| [A standby and its promotion lacked an acknowledged index](standby/bug-standby_and_its_promotion_lack_an_acknowledged_index.md) | 2027-01-10 | fixed |
+| [A standby kept a collection without its source's options](standby/bug-standby_zone_range_makes_a_collection_without_its_options.md) | 2027-01-10 | fixed |
+| [A standby with a vouched catalog followed, but could never be promoted](standby/bug-standby_with_a_vouched_catalog_follows_but_can_never_be_promoted.md) | 2027-01-10 | fixed |
+| [A standby's copy dropped documents that shared a unique key](standby/bug-standby_copy_drops_documents_that_share_a_unique_key.md) | 2027-01-10 | fixed |
+| [A stopped source went on evicting without its standby](standby/bug-stopped_source_goes_on_evicting_without_its_standby.md) | 2027-01-10 | fixed |
+| [A transaction that was called aborted committed after a switch](standby/bug-aborted_transaction_commits_after_a_planned_switch.md) | 2027-01-10 | fixed |
+| [An @ in the source's address made a promotion leave it running](standby/bug-at_sign_in_the_sources_address_makes_a_promotion_leave_it_running.md) | 2027-01-10 | fixed |
+| [Hiding an index cost the standby a whole copy](standby/bug-hiding_an_index_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
+| [One plain update of a small document cost a whole copy](standby/bug-one_plain_update_of_a_small_document_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
+| [Removing a standby's vouched group hid its loss](standby/bug-removing_a_standbys_vouched_group_hides_its_loss.md) | 2027-01-10 | fixed |
+| [Removing a vouched group let the follower overwrite the standby](standby/bug-removing_a_vouched_group_lets_the_follower_overwrite_the_standby.md) | 2027-01-10 | fixed |
+| [Sharding by a field that was being updated cost a whole copy](standby/bug-sharding_under_updates_of_the_key_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
+| [The follower opened a standby with a vouched catalog for writes](standby/bug-follower_opens_a_standby_with_a_vouched_catalog_for_writes.md) | 2027-01-10 | fixed |
+| [The standby's commands advised a wrong flag](standby/bug-standby_commands_advise_a_wrong_flag.md) | 2027-01-10 | fixed |
+| [`clusterManager` could stop a cluster that had no standby, for good](standby/bug-cluster_manager_stops_a_cluster_without_a_standby_for_good.md) | 2027-01-10 | fixed |
 
 ## Storage
 
@@ -972,7 +1067,10 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A batch was sent back by each of its groups](transactions/bug-batch_is_sent_back_by_each_of_its_groups.md) | 2027-01-10 | fixed |
 | [A cut failed Node's transactions that waited for a connection](transactions/bug-cut_off_router_fails_nodes_transactions_that_wait_for_a_connection.md) | 2027-01-10 | fixed |
 | [A forgotten group's commit was called aborted in a cluster from 0.3.0](transactions/bug-forgotten_groups_commit_is_called_aborted_until_finalize.md) | 2027-01-10 | fixed |
+| [A hinted findOne showed write skew beside a shared increment](transactions/bug-hinted_find_one_shows_write_skew_beside_a_shared_increment.md) | 2027-01-10 | fixed |
+| [A plain write that had waited missed an acknowledged transaction](transactions/bug-plain_write_that_waited_for_a_lock_misses_an_acknowledged_transaction.md) | 2027-01-10 | fixed |
 | [A slow holder is aborted though its driver's pool has room](transactions/bug-slow_holder_is_aborted_though_its_pool_has_room.md) | 2027-01-10 | fixed |
+| [A sorted job queue fell behind beside transactions that added jobs](transactions/bug-sorted_job_queue_falls_behind_beside_transactions_that_add_jobs.md) | 2027-01-10 | fixed |
 | [A write in a full pool can use up its driver's retries](transactions/bug-crowded_write_is_sent_back_by_each_group_that_it_moves_to.md) | 2027-01-10 | fixed |
 | [Queued transactions took the connection that their holder needed](transactions/bug-queued_transactions_take_the_connection_that_their_holder_needs.md) | 2027-01-10 | fixed |
 | [Transactions that only read took turns at a busy document](transactions/bug-transactions_that_only_read_take_turns_at_a_busy_document.md) | 2027-01-10 | fixed |

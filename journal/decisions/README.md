@@ -19,7 +19,9 @@ The problem, the options that were tried, and why one was chosen.
 | [A restore finishes with a collection before it opens it](a-restore-finishes-with-a-collection-before-opening-it.md) | 2027-01-09 | current |
 | [Time series in dumps](time-series-in-dumps.md) | 2027-01-09 | current |
 | [A standby applies each batch as one transaction](a-standby-cluster.md) | 2027-01-10 | current |
+| [A standby compares states, and carries fates](a-standby-compares-states.md) | 2027-01-10 | current |
 | [Backups in slices, and only what is new](backups-in-slices.md) | 2027-01-10 | current |
+| [Silence is not consent to a promotion](promoting-a-standby.md) | 2027-01-10 | current |
 
 ## Catalog
 
@@ -55,6 +57,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Reconciling the catalog and the groups after a vouching](reconciling-after-a-vouching.md) | 2027-01-09 | current |
 | [Routers as witnesses: `aborted` only on proof](routers-as-witnesses.md) | 2027-01-09 | current |
 | [A range arrives on every disk of its recipient, or not at all](ranges-arrive-on-every-disk.md) | 2027-01-10 | current |
+| [Putting a lost document back in one step](putting-back-in-one-step.md) | 2027-01-10 | current |
 
 ## Operations
 
@@ -83,6 +86,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Walks through orders of events](walks-of-the-replica.md) | 2027-01-09 | current |
 | [What the fixes to hangs cost](what-the-fixes-to-hangs-cost.md) | 2027-01-09 | current |
 | [What the restore of a lost group knows](what-a-lost-groups-restore-knows.md) | 2027-01-09 | current |
+| [A collection is read-only while its copy takes its place](a-read-only-collection-for-the-switch.md) | 2027-01-10 | current |
 | [A shard key is changed by a copy, with writes refused for the switch](changing-a-key-by-a-copy.md) | 2027-01-10 | current |
 | [A shorter manual](a-shorter-manual.md) | 2027-01-10 | current |
 | [A stream looks up its documents in batches](lookups-in-batches.md) | 2027-01-10 | current |
@@ -95,6 +99,7 @@ The problem, the options that were tried, and why one was chosen.
 | [One word for one meaning, and commands off `Operation`](one-word-one-meaning.md) | 2027-01-10 | current |
 | [Packing the ledger](packing-the-ledger.md) | 2027-01-10 | current |
 | [Refusals that drivers act on, and work that nobody waits for](refusals-and-time-limits.md) | 2027-01-10 | current |
+| [Sending drivers away without clearing their pools, and only if it helps](leaving-drivers-their-pools.md) | 2027-01-10 | current |
 | [Thin LTO for release builds](thin-lto.md) | 2027-01-10 | current |
 
 ## Performance
@@ -144,6 +149,12 @@ The problem, the options that were tried, and why one was chosen.
 | [Data nodes keep the catalog's membership for new routers](witnesses-of-the-catalog.md) | 2027-01-10 | current |
 | [Leaving a machine that is only a little slow](slow-machines.md) | 2027-01-10 | current |
 | [Telling a restored machine by the uptime that it has lost](lost-uptime.md) | 2027-01-10 | current |
+
+## Retries
+
+| Page | Date | Status |
+|---|---|---|
+| [Binding a receipt to its statement](write-digests.md) | 2027-01-10 | current |
 
 ## Routers
 

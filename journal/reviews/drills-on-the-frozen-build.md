@@ -18,7 +18,7 @@ This independent check had twelve of a machine's 32 cores, which it shared with 
 
 **The likely cause is a lack of processor time.** In the first and third runs the job was short of its rate from its first second, before any fault. The second's progress was not kept.
 In the first, 59 threads were ready to run on the twelve cores. As the third began, the simulator's seeds had 25 cores and the drill under four. Later it had nine, and made about 5,000 writes a second with its backlog, which it never cleared.
-That is also [a known issue](../../docs/known-issues.md#hangs). The fourth run shows that the same build can keep the rate on those cores. A smaller slowdown was not ruled out: a comparison with 03e05727 did not start, through a wrong path, and there was no time to repeat it.
+That is also [a known issue](../../docs/known-issues.md). The fourth run shows that the same build can keep the rate on those cores. A smaller slowdown was not ruled out: a comparison with 03e05727 did not start, through a wrong path, and there was no time to repeat it.
 
 ## Recorded runs of `promises`
 

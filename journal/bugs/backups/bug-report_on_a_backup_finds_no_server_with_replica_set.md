@@ -1,6 +1,6 @@
 # `secondary` finds no server with `replica_set`
 
-*2027-01-09 · backups · fixed*
+*2027-01-09 · backups · open*
 
 **Found by** an independent check of clients, 2027-01-09. It is still open.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A router [never clears a driver's pool](../../decisions/leaving-drivers-their-pools.md), and keeps its clients if no other router is better. That also removes the trigger of Java's reused numbers.
 
-**What is left.** The driver takes the same path when a connection breaks, as when [its router is killed](../retries/bug-pymongos_transaction_commits_half_of_a_bulk_write_after_a_router_hangs_and_is_killed.md).
+**What is left.** The driver takes the same path when a connection breaks, as when [its router is killed](bug-pymongos_transaction_commits_half_of_a_bulk_write_after_a_router_hangs_and_is_killed.md).
 
 **Tests.** [The script](../../../tests/bugs/retries/pymongos_bulk_write_is_acknowledged_and_half_applied_after_a_short_outage.py), and the pause and the cut in `tests/test_drivers_writes.py`.
