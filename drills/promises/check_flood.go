@@ -50,25 +50,6 @@ func checkFlood(ops []*Op, f *Findings) {
 	}
 }
 
-// A router lets a command wait for this long, which is longer than the calm between two waves.
-const lineLimit = 10 * time.Second
-
-// draining gives the times at which a group took the writes that the waves before this one had left in its line.
-// A probe may wait in that line, but only while it moves.
-func draining(ops []*Op, group string, wave *Op) (times []time.Duration) {
-	for _, earlier := range filter(ops, func(op *Op) bool {
-		return op.Kind == "wave" && op.End <= wave.Start && slices.Contains(op.Groups, group)
-	}) {
-		for _, op := range ops {
-			isLeft := op.Start >= earlier.Start && op.Start < earlier.End && op.End > wave.Start && op.End <= earlier.End+lineLimit
-			if isLeft && op.Outcome == OK && op.Unmade == nil && slices.Contains(op.Groups, group) {
-				times = append(times, op.End)
-			}
-		}
-	}
-	return times
-}
-
 // checkBystanders limits the gaps in a group's writes during each wave, unless that wave filled it, or a fault touched it or a router.
 func checkBystanders(ops, faults []*Op, limit time.Duration, f *Findings) {
 	acks := map[string][]time.Duration{}
@@ -91,7 +72,7 @@ func checkBystanders(ops, faults []*Op, limit time.Duration, f *Findings) {
 				continue
 			}
 			f.observe("flood/bystanders-judged")
-			taken := slices.Sorted(slices.Values(slices.Concat(acks[group], draining(ops, group, wave))))
+			taken := slices.Sorted(slices.Values(acks[group]))
 			if gap := longestGap(taken, wave.Start, end); gap > limit {
 				f.violate("flood/bystander-stalled", "op %d, %s %v: %s took no write for %.1f s", wave.Index, wave.Status, wave.Groups, group, gap.Seconds())
 			}
