@@ -214,6 +214,8 @@ def test_an_archive_restores_a_time_on_either_side_and_a_backup_builds_on_one_fr
         waybill("restore", "--uri", target.uri, "--from", tmp_path / "second")
         assert everything(restored) == everything(client)
         assert shardings(restored) == shardings(client) == [{"_id": "shop.orders", "key": NEW, "earlierKeyLengths": [1]}]
+        # The last release refuses a manifest with any field that it does not know.
+        assert "earlier" not in (tmp_path / "second/manifest.json").read_text()
         clear(restored)
         waybill("export", "--uri", source.uri, "--db", "shop", "--out", tmp_path / "export")
         waybill("import", "--uri", target.uri, "--from", tmp_path / "export")

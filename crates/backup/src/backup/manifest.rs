@@ -1,6 +1,6 @@
 //! What a backup holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +16,8 @@ use crate::definition::{Definition, without};
 use crate::json;
 
 pub(super) const MANIFEST: &str = "manifest.json";
+/// By namespace, if any shard key has been refined. Release 0.5.0 passes over another file, and refuses another field.
+pub(super) const EARLIER_KEYS: &str = "earlier_keys.json";
 /// The first had no outcomes. The second had no identities, and no settings of the balancer.
 const FORMAT: u32 = 3;
 /// Only a backup that has superseded documents has this one, so that release 0.4.0 can restore any other.
@@ -61,7 +63,8 @@ pub(super) struct Collection {
     options: Extended,
     indexes: Vec<Extended>,
     shard_key: Option<Extended>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// They are stored in `EARLIER_KEYS`.
+    #[serde(skip)]
     earlier_key_lengths: Vec<usize>,
     pub(super) boundaries: Vec<Extended>,
     /// An earlier release refuses a manifest that has these, and so cannot load their documents elsewhere.
@@ -130,22 +133,33 @@ impl Manifest {
         }
     }
 
-    /// Returns its sum.
-    pub(super) fn write(&self, folder: &Folder) -> Result<String> {
-        let mut file = Summed::create(folder, MANIFEST)?;
-        file.write_all(&serde_json::to_vec_pretty(self)?)?;
-        file.finish()
+    pub(super) fn write(&self, folder: &Folder, sums: &mut Sums) -> Result<()> {
+        let refined = self.collections.iter().filter(|it| !it.earlier_key_lengths.is_empty());
+        let earlier_keys = BTreeMap::from_iter(refined.map(|it| (it.namespace(), &it.earlier_key_lengths)));
+        if !earlier_keys.is_empty() {
+            write_json(folder, sums, EARLIER_KEYS, &earlier_keys)?;
+        }
+        write_json(folder, sums, MANIFEST, self)
     }
 
     pub(super) fn read(folder: &Folder, sums: &Sums) -> Result<Self> {
-        Self::parse(folder, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))
+        let mut manifest = Self::parse(folder, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))?;
+        if sums.0.contains_key(EARLIER_KEYS) {
+            manifest.add_earlier_keys(folder, sums).with_context(|| format!("{EARLIER_KEYS} is damaged or missing"))?;
+        }
+        Ok(manifest)
+    }
+
+    fn add_earlier_keys(&mut self, folder: &Folder, sums: &Sums) -> Result<()> {
+        let mut lengths: BTreeMap<String, _> = serde_json::from_slice(&read_checked(folder, sums, EARLIER_KEYS)?)?;
+        for collection in &mut self.collections {
+            collection.earlier_key_lengths = lengths.remove(&collection.namespace()).unwrap_or_default();
+        }
+        Ok(())
     }
 
     fn parse(folder: &Folder, sums: &Sums) -> Result<Self> {
-        let (mut file, mut text) = (Summed::open(folder, MANIFEST)?, Vec::new());
-        file.read_to_end(&mut text)?;
-        sums.check(MANIFEST, file)?;
-        let value = json::parse(&text)?;
+        let value = json::parse(&read_checked(folder, sums, MANIFEST)?)?;
         let format = value.get("format").context("it names no format")?;
         let is_known = (1..=LAYERED_FORMAT).any(|known| *format == known);
         ensure!(is_known, "it has format {format}, and this version of Waybill reads only up to {LAYERED_FORMAT}");
@@ -317,6 +331,20 @@ impl Default for Selection {
     fn default() -> Self {
         Self::AllBut(BTreeSet::new())
     }
+}
+
+fn write_json(folder: &Folder, sums: &mut Sums, path: &str, value: &impl Serialize) -> Result<()> {
+    let mut file = Summed::create(folder, path)?;
+    file.write_all(&serde_json::to_vec_pretty(value)?)?;
+    sums.0.insert(path.to_owned(), file.finish()?);
+    Ok(())
+}
+
+fn read_checked(folder: &Folder, sums: &Sums, path: &str) -> Result<Vec<u8>> {
+    let (mut file, mut text) = (Summed::open(folder, path)?, Vec::new());
+    file.read_to_end(&mut text)?;
+    sums.check(path, file)?;
+    Ok(text)
 }
 
 /// `choice` is a namespace, or `DATABASE.*`.

@@ -15,7 +15,7 @@ use super::copy::{Copy, Earlier, INDEX, Unusable};
 use super::file_writer::{DATA, FileWriter};
 use super::folder::Folder;
 use super::losses::Losses;
-use super::manifest::{MANIFEST, Manifest};
+use super::manifest::{EARLIER_KEYS, MANIFEST, Manifest};
 use super::omissions::Omissions;
 use super::outcomes::{OUTCOMES, list_certain, list_possible};
 use super::rehearsal::rehearse;
@@ -85,7 +85,7 @@ impl BackupArgs {
                 outcome => break outcome.context("no backup was made")?,
             }
             [DATA, INDEX].into_iter().for_each(|folder| _ = fs::remove_dir_all(self.out.join(folder)));
-            [OUTCOMES, MANIFEST].into_iter().for_each(|file| _ = fs::remove_file(self.out.join(file)));
+            [OUTCOMES, MANIFEST, EARLIER_KEYS].into_iter().for_each(|file| _ = fs::remove_file(self.out.join(file)));
         };
         if let Some(refusal) = refusal {
             return Err(refusal
@@ -136,7 +136,7 @@ impl BackupArgs {
         sums.0.insert(OUTCOMES.to_owned(), sum);
 
         let manifest = Manifest::new(time, date, collections, users_and_roles, outcomes, balancer);
-        sums.0.insert(MANIFEST.to_owned(), manifest.write(&folder)?);
+        manifest.write(&folder, &mut sums)?;
         let read_back = Manifest::read(&folder, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
         let refusal = rehearse(&folder, &sums, &read_back, &Omissions::default(), self.jobs()).err();

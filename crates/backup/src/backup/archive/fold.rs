@@ -25,7 +25,7 @@ use crate::backup::checksums::Sums;
 use crate::backup::file_writer::{DATA, FileWriter};
 use crate::backup::folder::Folder;
 use crate::backup::lost_group::Inventory;
-use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
+use crate::backup::manifest::{DataFile, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
 use crate::backup::shard_keys::{begins, key_of_document, key_of_event};
@@ -93,7 +93,7 @@ pub(in crate::backup) fn fold(
 
     let balancer = point.last_early.balancer.clone();
     let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
-    sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
+    manifest.write(out, &mut sums)?;
     Ok((sums, inventory))
 }
 
