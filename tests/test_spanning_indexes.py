@@ -121,6 +121,25 @@ def test_an_update_many_passes_keys_on_as_one_group_would(parcels: Collection, q
     assert outcome(parcels) == outcome(whole)
 
 
+@pytest.mark.parametrize("in_transaction", [False, True])
+@pytest.mark.parametrize("kind", ["collated index", "collated command", "multikey", "multikey in its bounds"])
+def test_an_update_many_passes_keys_on_by_an_index_that_gives_no_sort(db: Database, kind: str, in_transaction: bool) -> None:
+    stops, caseless = shard(db.stops, BY_CUSTOMER), {"collation": {"locale": "en", "strength": 2}}
+    stops.create_index([("stop", 1), ("route", 1)], unique=True, name="place", **(caseless if kind == "collated index" else {}))
+    stops.create_index("times")
+    route = ["a", "b"] if kind == "multikey" else "a"
+    stops.insert_many({"_id": -it, "customer": it, "route": route, "stop": it, "times": [-it, it]} for it in range(20) if it != 3)
+    field, hint = ("times", "times_1") if kind == "multikey in its bounds" else ("stop", "place")
+
+    def shift(session: ClientSession) -> int:
+        options = caseless if kind == "collated command" else {}
+        return stops.update_many({field: {"$gt": 3}}, {"$inc": {"stop": -1}}, hint=hint, session=session, **options).modified_count
+
+    with db.client.start_session() as session:
+        assert (session.with_transaction(shift) if in_transaction else shift(session)) == 16
+    assert sorted(it["stop"] for it in stops.find()) == list(range(19))
+
+
 def test_an_idle_router_orders_its_writes_by_an_index_that_it_has_not_heard_of(cluster: Cluster, db: Database) -> None:
     with cluster.router(0) as busy, cluster.router(1) as idle:
         shifted, batched = (shard(idle[db.name][name], BY_CUSTOMER) for name in ("shifted", "batched"))

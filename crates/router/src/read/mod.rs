@@ -56,7 +56,7 @@ use self::keepalive::KeptSessions;
 pub use self::listing::Listing;
 use self::misses::Misses;
 pub(crate) use self::results::shared;
-pub(crate) use self::scan::{Scan, ScanPlan};
+pub(crate) use self::scan::{IndexOrder, Scan, ScanPlan};
 pub(crate) use self::stored::whole;
 pub use self::watch::StreamStart;
 use crate::changes::Changes;

@@ -2,6 +2,7 @@
 
 mod current;
 mod first_pages;
+mod index_order;
 mod locking;
 mod open;
 mod request;
@@ -10,11 +11,13 @@ mod stream;
 
 use std::sync::Arc;
 
+use bson::RawDocument;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, Page, Query, ReadTime, Timestamp, Yield};
 
+pub(crate) use self::index_order::IndexOrder;
 use self::stream::Stream;
 use super::results::shared;
 use crate::error::{Cause, Fault};
@@ -29,6 +32,8 @@ pub(crate) struct Scan {
     pub(super) route: Arc<Route>,
     plan: ScanPlan,
     sort: Option<Sort>,
+    /// See `merge_by`.
+    index_order: Option<Box<IndexOrder>>,
     /// All of the streams, if they had to be sorted here. Each key ends with its document's group.
     sorted: Option<Box<Sorter>>,
     time: Timestamp,
@@ -92,6 +97,16 @@ impl Scan {
         let query = &self.plan.query;
         let sort = key.twins_order(&Filter::parse(trusted(&query.filter)).ok()?, query.sort.as_deref().map(trusted))?;
         Some(Query { sort: Some(shared(sort)), ..query.clone() })
+    }
+
+    /// For a scan with no sort, of whole documents, that has given none yet.
+    pub(crate) fn merge_by(&mut self, order: IndexOrder) {
+        assert!(self.sort.is_none() && matches!(self.plan.yields, Yield::Documents), "it cannot be merged by an index");
+        self.index_order = Some(Box::new(order));
+    }
+
+    fn is_merged(&self) -> bool {
+        self.sort.is_some() || self.index_order.is_some()
     }
 
     pub(super) fn query(&self) -> &Query {
@@ -166,11 +181,15 @@ impl Scan {
         for place in 1..self.streams.len() {
             self.streams[place].is_waiting &= !self.streams[place - 1].has_ended();
         }
-        let place = match &self.sort {
-            Some(_) if self.streams.iter().any(Stream::needs_page) => None,
-            Some(sort) if self.streams.len() > 1 => {
+        let place = match self.is_merged() {
+            true if self.streams.iter().any(Stream::needs_page) => None,
+            true if self.streams.len() > 1 => {
+                let key = |document: &RawDocument| match &self.sort {
+                    Some(sort) => sort.key(document),
+                    None => Ok(self.index_order.as_ref().map(|order| order.key(document)).unwrap_or_default()),
+                };
                 for stream in self.streams.iter_mut().filter(|stream| stream.head.is_none()) {
-                    stream.head = stream.documents.front()?.map(|document| sort.key(trusted(document))).transpose()?;
+                    stream.head = stream.documents.front()?.map(|document| key(trusted(document))).transpose()?;
                 }
                 let heads = self.streams.iter().enumerate();
                 heads.filter_map(|(place, stream)| Some((stream.head.as_ref()?, place))).min().map(|(_, place)| place)
@@ -188,7 +207,7 @@ impl Scan {
 
     pub(super) async fn fetch(&mut self, operation: &Operation) -> Result<(), Cause> {
         let counting = matches!(self.plan.yields, Yield::Count | Yield::Total);
-        let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
+        let at_once = if self.is_merged() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
         let places = Vec::from_iter((0..self.streams.len()).filter(|&place| self.streams[place].needs_page()));
         // Only a scan that sends little is split, so all of a group's parts count as one.
         let groups = places.chunk_by(|&a, &b| self.streams[a].group == self.streams[b].group);

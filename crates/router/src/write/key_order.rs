@@ -17,7 +17,7 @@ use super::gains::may_change_keys;
 use super::op::{WriteOp, name_of_stored};
 use crate::error::{Cause, Fault};
 use crate::operation::Operation;
-use crate::read::{ScanPlan, shared};
+use crate::read::{IndexOrder, ScanPlan, shared};
 
 /// A round ends once its documents have this many keys.
 const KEYS_MAX: usize = 1 << 14;
@@ -31,6 +31,8 @@ pub(super) struct KeyOrder {
     keys: FxHashSet<(IndexId, Document)>,
     /// The documents that must begin a round.
     firsts: BTreeSet<Name>,
+    /// For the scan to take, if the index that it reads gives no sort, as a collated or a multikey one may not.
+    pub(super) merge_by: Option<IndexOrder>,
 }
 
 impl KeyOrder {
@@ -69,20 +71,24 @@ impl Operation {
         }
         let [group, _, ..] = route.targets(trusted(&query.filter))?[..] else { return Ok(None) };
         let scanned = self.first_match(route, group, query).await?.index;
-        let mut query = query.clone();
-        // Nothing is sorted in memory for this. An index that does not give its own order promises none.
+        let (mut query, filter, mut merge_by) = (query.clone(), Filter::parse(trusted(&query.filter))?, None);
+        // Nothing is sorted in memory for this.
         if let Some(sorted) = in_order_of(route, scanned, &query)
             && self.first_match(route, group, &sorted).await?.ordered
         {
             query = sorted;
+        } else if let Some(index) = route.entry().indexes.iter().find(|index| Some(index.id) == scanned) {
+            let spec = index.parsed()?;
+            merge_by = self.worker.paced(|| IndexOrder::new(spec, &filter)).await;
         }
         let order = KeyOrder {
             route: route.clone(),
-            filter: Filter::parse(trusted(&query.filter))?,
+            filter,
             update: Update::of_query(trusted(update), trusted(&query.filter))?,
             time: self.time(),
             keys: FxHashSet::default(),
             firsts: BTreeSet::new(),
+            merge_by,
         };
         Ok(Some((order, ScanPlan::whole(query, Yield::Documents))))
     }

@@ -83,11 +83,14 @@ impl Operation {
     ) -> Result<Option<Applied>, Fault> {
         self.worker.paced(|| write.check()).await?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
-        let (order, plan) = match Box::pin(self.key_order(route, write, &query)).await? {
+        let (mut order, plan) = match Box::pin(self.key_order(route, write, &query)).await? {
             Some((order, plan)) => (Some(Box::new(order)), plan),
             None => (None, ScanPlan::whole(query, Yield::Ids)),
         };
-        let scan = Scan::open(self, route.clone(), plan).await?;
+        let mut scan = Scan::open(self, route.clone(), plan).await?;
+        if let Some(index_order) = order.as_mut().and_then(|order| order.merge_by.take()) {
+            scan.merge_by(index_order);
+        }
         self.check_order_is_current(route, write)?;
         self.read_only = false;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());

@@ -172,6 +172,7 @@ impl Scan {
             route,
             plan,
             sort,
+            index_order: None,
             sorted: None,
             time: Timestamp::ZERO,
             streams,
