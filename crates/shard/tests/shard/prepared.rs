@@ -511,6 +511,21 @@ fn an_increment_is_not_shared_if_it_changes_a_coming_shard_key() {
 }
 
 #[test]
+fn an_increment_that_could_be_shared_is_refused_by_a_read_only_collection() {
+    let mut primary = with_stock(1);
+    let mut transaction = Transaction { may_share: true, ..primary.begin() };
+    primary.pass(1);
+    primary.write(add_one(0));
+    primary.collection.options = bytes(rawdoc! { "readOnly": true });
+    primary.collection.version += 1;
+    primary.install();
+    let write = primary.send_in(&mut transaction, add_one(0), true);
+    let Ok(Reply::Written(Written { results, shared, .. })) = primary.await_answer(write) else { panic!("not run") };
+    assert!(!shared);
+    assert!(matches!(&results[..], [StatementResult::Failed(error)] if error.code == Code::DocumentValidationFailure));
+}
+
+#[test]
 fn listing_by_a_new_shard_key_waits_for_prepared_increments_that_change_it() {
     for (fields, has_key) in [(rawdoc! { "site": [1, 2] }, false), (rawdoc! { "site": 1 }, true)] {
         let mut primary = with_stock(1);
