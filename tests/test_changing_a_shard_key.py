@@ -97,11 +97,10 @@ def test_a_prepared_commit_is_carried_and_later_writes_are_refused(cluster, clie
     assert parcels.audit() == 99
 
 
-@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
-def test_no_kind_of_write_passes_during_the_switch(cluster, client, run, page):
+def test_no_kind_of_write_passes_during_the_switch(cluster, client, run):
     parcels = Parcels(client, seed=4, count=20, writers=1, padding=0)
     old, [writer] = parcels.collection, parcels.writers
-    *preparation, switch = steps_of_the_page(cluster.uri, page)
+    *preparation, switch = steps_of_the_page(cluster.uri)
     until_rename, rename, rest = switch.partition("new.rename")
     run("".join(preparation) + until_rename)
     parcel, bypass = writer.any_parcel(), {"bypass_document_validation": True}
@@ -129,34 +128,74 @@ def test_no_kind_of_write_passes_during_the_switch(cluster, client, run, page):
     parcels.audit_new_definition()
 
 
-@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
-def test_a_switch_can_be_given_up(cluster, client, run, page):
+def test_a_switch_can_be_given_up(cluster, client, run):
     parcels = Parcels(client, seed=5, count=20, writers=1, padding=0)
-    *preparation, switch = steps_of_the_page(cluster.uri, page)
+    *preparation, switch = steps_of_the_page(cluster.uri)
     run("".join(preparation) + switch.splitlines()[0])
     [listed] = client.freight.list_collections(filter={"name": "parcels"})
     assert listed["info"]["readOnly"] and "readOnly" not in listed["options"]
-    run(switch.splitlines()[-1] if page == OLD_PAGE else 'db.command("collMod", old.name, readOnly=False)')
+    recovery = {"drop": "new.drop()", "readOnly": 'db.command("collMod", old.name, readOnly=False)'}
+    advice = PAGE.read_text().partition("After any failure")[2]
+    first, second = sorted(recovery, key=advice.index)
+    run(recovery[first])
+    with fails(26):  # As one that was delayed would.
+        run(switch.splitlines()[-1])
+    run(recovery[second])
     parcels.writers[0].delete()
     assert parcels.audit() == 19
 
 
-def test_a_validator_alone_stops_no_deletion(client):
-    client.freight.parcels.insert_one({})
-    client.freight.command("collMod", "parcels", validator={"$expr": False}, validationLevel="strict", validationAction="error")
-    assert client.freight.parcels.delete_one({}).deleted_count == 1
+def test_the_steps_of_the_last_release_still_run(cluster, client, run):
+    parcels = Parcels(client, seed=6, count=20, writers=1, padding=0)
+    run("".join(steps_of_the_page(cluster.uri, OLD_PAGE)))
+    parcels.writers[0].scan()
+    assert parcels.audit() == 20
+    parcels.audit_new_definition()
 
 
-@pytest.mark.parametrize("page", [PAGE, OLD_PAGE], ids=["today", "0.5.0"])
-def test_an_exact_index_stays_exact(cluster, client, run, page):
+def test_a_validator_alone_makes_nothing_read_only(client):
+    for invoices in (client.freight.invoices_2025, client.freight.invoices_2026):
+        client.admin.command("shardCollection", invoices.full_name, key={"_id": 1})
+        client.freight.command("collMod", invoices.name, validator={"$expr": False}, validationLevel="strict", validationAction="error")
+        invoices.insert_one({}, bypass_document_validation=True)
+        assert invoices.delete_one({}).deleted_count == 1
+
+
+@pytest.mark.parametrize("spelling", [{"background": True}, {"key": {"region": 1.0, "tracking": 1.0}}])
+def test_an_index_on_the_new_key_may_be_spelt_in_any_way(cluster, client, run, spelling):
+    client.admin.command("addShardToZone", "g1", zone="eu")
+    key = {"region": 1, "tracking": 1}
+    client.freight.command("createIndexes", "parcels", indexes=[{"key": key, "name": "region_1_tracking_1"} | spelling])
+    run("".join(steps_of_the_page(cluster.uri)))
+    assert client.config.collections.find_one({"_id": "freight.parcels"})["key"] == key
+
+
+@pytest.mark.parametrize(
+    "options, change",
+    [({}, None), ({"expireAfterSeconds": 0}, None), ({"unique": True}, None), ({"expireAfterSeconds": 0}, {"expireAfterSeconds": 9}), ({}, {"hidden": True})],
+)
+def test_the_rename_undoes_no_change_to_an_index(cluster, client, run, options, change):
+    client.admin.command("addShardToZone", "g1", zone="eu")
+    parcels = client.freight.parcels
+    name = parcels.create_index("due", **options)
+    *preparation, switch = steps_of_the_page(cluster.uri)
+    run("".join(preparation))
+    if change:
+        client.freight.command("collMod", parcels.name, index={"name": name} | change)
+    else:
+        parcels.drop_index(name)
+    with fails(125, mentioning=name):
+        run(switch)
+
+
+def test_an_exact_index_stays_exact(cluster, client, run):
     client.admin.command("addShardToZone", "g1", zone="eu")
     parcels = client.freight.create_collection("parcels", collation={"locale": "en", "strength": 2})
     parcels.create_index("code", unique=True, collation=SIMPLE)
     parcels.create_index("name")
     parcels.insert_one({"region": "eu", "tracking": 1, "code": "ab"})
     before = parcels.index_information()
-    with fails(125, mentioning="code_1") if page == OLD_PAGE else contextlib.nullcontext():
-        run("".join(steps_of_the_page(cluster.uri, page)))
+    run("".join(steps_of_the_page(cluster.uri)))
     assert before.items() <= parcels.index_information().items()
 
 

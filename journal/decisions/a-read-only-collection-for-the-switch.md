@@ -16,4 +16,5 @@ A rename over a read-only collection checks the copy's options and indexes, as `
 
 **It is a field of the entry, and no option.** Otherwise a backup taken during the switch would restore a collection that cannot be loaded. It takes the gate `READ_ONLY_COLLECTIONS`.
 
-**The old steps are made safe by their signature.** A `collMod` to exactly their validator, beside a sharded collection that has it already, sets `readOnly` too. Their last line, which gives another validator, clears it. The cost is that their applications' deletions now fail with 121 during the switch.
+**The old steps run as they did, and can still lose writes.** At first a `collMod` to exactly their validator, beside a sharded collection that had it already, set `readOnly` too.
+That [froze collections whose key nobody was changing](../bugs/sharding/bug-validator_that_freezes_a_second_collection_makes_it_read_only_for_good.md), and was deleted. The changelog says to take the new steps.

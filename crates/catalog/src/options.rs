@@ -127,7 +127,7 @@ impl CollectionEntry {
             .chain(others)
             .collect();
         let mut next = self.with_new_rules().with_restored_options(&options)?;
-        next.is_read_only = self.is_read_only_after(modification);
+        next.is_read_only = modification.read_only.unwrap_or(self.is_read_only);
         next.modifications = self.modifications.wrapping_add(1);
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };

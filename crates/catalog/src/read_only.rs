@@ -3,13 +3,14 @@
 //! Invariant: only a collection with the same options and indexes replaces it. Nothing but its entry and its groups has
 //! the flag, so no backup or standby inherits it.
 
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Result, field, trusted};
+use bson::{RawBsonRef, RawDocumentBuf};
+use waybill_document::{Code, Error, IndexSpec, Result, field, trusted};
 use waybill_protocol::{Document, READ_ONLY_OPTION};
 
+use crate::collection::same_pattern;
 use crate::fields::shared;
 use crate::options::{defaults, overlaid};
-use crate::{CollectionEntry, Modification};
+use crate::{CollectionEntry, IndexEntry};
 
 impl CollectionEntry {
     pub(crate) fn options_for_groups(&self) -> Document {
@@ -17,46 +18,49 @@ impl CollectionEntry {
         if self.is_read_only { shared(&overlaid(trusted(&self.options), &flag)) } else { self.options.clone() }
     }
 
-    /// Whether it is read-only after this `collMod`.
-    pub(crate) fn is_read_only_after(&self, change: &Modification) -> bool {
-        let gives_validator = field(trusted(&change.options), "validator").is_some();
-        change.read_only.unwrap_or(self.is_read_only && !(gives_validator && self.is_closed_by_validator()))
-    }
-
-    /// As the manual of 0.5.0 closed both a collection and its copy. Its steps reopen the first by giving it another.
-    pub fn is_closed_by_validator(&self) -> bool {
-        closes(trusted(&self.options))
-    }
-
-    /// For one that is read-only. The copy may have more indexes, such as that of its shard key.
+    /// For one that is read-only. The copy may have one more index, which is that of its shard key.
     pub fn check_replaceable_by(&self, copy: &Self) -> Result<()> {
         let [ours, theirs] = [self, copy].map(|entry| overlaid(&defaults(), trusted(&entry.options)));
         let mut names = ours.iter().chain(theirs.iter()).flatten().map(|(name, _)| name.as_str());
         let option = names.find(|name| field(&ours, name) != field(&theirs, name));
-        let [ours, theirs] = [self, copy].map(|entry| {
-            let built = entry.secondary_indexes().iter().filter(|index| !index.building);
-            Vec::from_iter(built.filter_map(|index| entry.listed_spec_of(index.id)))
-        });
-        let index = ours.iter().find(|index| !theirs.contains(index));
-        let difference = match (option, index) {
+        let difference = match (option, self.index_unlike(copy)?) {
             (Some(name), _) => format!("the option {name}"),
-            (None, Some(index)) => format!("the index {}", trusted(index).get_str("name")?),
+            (None, Some(index)) => format!("the index {}", index.name()),
             (None, None) => return Ok(()),
         };
         let (old, new) = (&self.namespace, &copy.namespace);
         let message = format!("{old} is read-only, so only a copy can replace it, and {new} differs in {difference}");
         Err(Error::new(Code(125), message))
     }
-}
 
-impl Modification {
-    /// Whether it is the one by which the manual of 0.5.0 stopped writes.
-    pub fn closes_by_validator(&self) -> bool {
-        closes(trusted(&self.options))
+    /// One that the copy lacks, or that only the copy has. That may have been dropped here, and have expired documents there.
+    fn index_unlike(&self, copy: &Self) -> Result<Option<IndexSpec>> {
+        for ours in self.secondary_indexes().iter().filter(|index| !index.building) {
+            let ours = ours.parsed()?;
+            if !has_like(copy.secondary_indexes().iter().filter(|index| !index.building), &ours)? {
+                return Ok(Some(ours));
+            }
+        }
+        let key = copy.layout.pattern()?;
+        for theirs in copy.secondary_indexes() {
+            let theirs = theirs.parsed()?;
+            let is_on_key = key.as_ref().is_some_and(|key| same_pattern(theirs.pattern(), key));
+            if !(is_on_key && theirs.lifetime().is_none() || has_like(self.secondary_indexes().iter(), &theirs)?) {
+                return Ok(Some(theirs));
+            }
+        }
+        Ok(None)
     }
 }
 
-fn closes(options: &RawDocument) -> bool {
-    let closed = overlaid(&defaults(), &rawdoc! { "validator": { "$expr": false } });
-    closed.iter().flatten().all(|(name, value)| field(options, name.as_str()) == Some(value))
+/// Whether one of them behaves as `spec` does, however each was spelt.
+fn has_like<'a>(indexes: impl Iterator<Item = &'a IndexEntry>, spec: &IndexSpec) -> Result<bool> {
+    let settings = |it: &IndexSpec| (it.lifetime(), it.is_hidden(), it.refuses_duplicates(), it.pinned_global());
+    for index in indexes {
+        let other = index.parsed()?;
+        if other.name() == spec.name() {
+            return Ok(settings(&other) == settings(spec) && other.is_equivalent(spec)?);
+        }
+    }
+    Ok(false)
 }

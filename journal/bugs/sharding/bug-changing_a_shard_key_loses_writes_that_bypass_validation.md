@@ -8,6 +8,6 @@
 
 **Cause.** The steps closed the old collection with a validator. The rename dropped whatever had passed it.
 
-**Fix.** The steps make the collection read-only, and so do those of 0.5.0: see [the decision](../../decisions/a-read-only-collection-for-the-switch.md).
+**Fix.** The steps make the collection read-only: see [the decision](../../decisions/a-read-only-collection-for-the-switch.md).
 
-**Test.** `test_no_kind_of_write_passes_during_the_switch`, with both sets of steps, and the script.
+**Test.** `test_no_kind_of_write_passes_during_the_switch`, and the script.

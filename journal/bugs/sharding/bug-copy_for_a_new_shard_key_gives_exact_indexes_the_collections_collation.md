@@ -8,6 +8,6 @@
 
 **Cause.** `listIndexes` leaves a simple collation out, as MongoDB 8.3 does, and an index that names none takes its collection's.
 
-**Fix.** The steps name the simple collation. And a rename over a read-only collection fails with 125 unless the copy has all of its options and indexes, so the steps of 0.5.0 stop there with nothing lost.
+**Fix.** The steps name the simple collation. And a rename over a read-only collection fails with 125 unless the copy has all of its options and indexes.
 
-**Test.** `test_an_exact_index_stays_exact`, with both sets of steps, and the script.
+**Test.** `test_an_exact_index_stays_exact`, and the script.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bson::{RawDocument, rawdoc};
-use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
 use waybill_document::{Code, trusted};
 use waybill_protocol::request::WatchName;
 use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, NameHash, Probe, VersionGate};
@@ -62,7 +62,9 @@ impl DdlCommand<'_> {
     /// `collMod`. Gives the specification that the index had before, if one was named.
     pub async fn modify_collection(&mut self, namespace: &str, change: Modification) -> Result<Option<Document>> {
         self.change(namespace, async move |worker, namespace| {
-            let change = Modification { read_only: worker.read_only_asked(namespace, &change).await?, ..change };
+            if change.read_only == Some(true) && !worker.is_open(VersionGate::READ_ONLY_COLLECTIONS).await? {
+                return Err(Cause::new(Code::CommandNotSupported, "readOnly needs the upgrade to be finalised"));
+            }
             loop {
                 let route = match &change.index {
                     Some((choice, _)) => worker.load_to_change_index(namespace, choice).await?,
@@ -119,25 +121,6 @@ impl DdlCommand<'_> {
 }
 
 impl Ddl {
-    /// The manual of 0.5.0 changed a shard key by giving a collection the validator that had closed its copy. That stops neither a
-    /// deletion nor a write that bypasses it, so those steps too make the collection read-only.
-    async fn read_only_asked(&self, namespace: &str, change: &Modification) -> Result<Option<bool>, Cause> {
-        let is_open = async || self.is_open(VersionGate::READ_ONLY_COLLECTIONS).await;
-        match change.read_only {
-            Some(true) if !is_open().await? => {
-                Err(Cause::new(Code::CommandNotSupported, "readOnly needs the upgrade to be finalised"))
-            }
-            // A standby's follower repeats such a change, and may have writes to apply after it.
-            None if change.closes_by_validator() && !self.is_tool() && is_open().await? => {
-                let is_copy = |it: &CollectionEntry| {
-                    it.namespace != namespace && it.layout.shard_key.is_some() && it.is_closed_by_validator()
-                };
-                Ok(self.list_entries(Some(database_of(namespace))).await?.iter().any(is_copy).then_some(true))
-            }
-            asked => Ok(asked),
-        }
-    }
-
     /// The route of the collection that a write is to go to, fresh from the catalog. A new one starts at `stage`.
     pub(crate) async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
         let prepare = |new| Ok(CollectionEntry { stage: stage.clone(), ..new });
