@@ -317,8 +317,12 @@ def test_users_go_by_their_identity_and_only_passwords_are_the_standbys_own():
             near.admin.command("dropUser", "leaver")
             near.admin.command("dropUser", "leaked")
             near.admin.command("createUser", "leaked", pwd="new", roles=["readAnyDatabase"])
+            near.admin.command("createUser", "operator", pwd=PASSWORD, roles=["root"])
+            with MongoClient(source.uri, username="operator", password=PASSWORD) as operator:
+                operator.admin.command("dropUser", "admin")
+                operator.admin.command("createUser", "admin", pwd="new", roles=["root"])
         for user, client in doomed.items():
             eventually(lambda client=client: is_refused(client), f"{user} is refused", 20)
         waybill("standby", "promote", "--planned", "--uri", uris[1], password=PASSWORD)
-        for user, password in [("leaked", "new"), ("stayer", "far"), ("local", "far")]:
+        for user, password in [("leaked", "new"), ("stayer", "far"), ("local", "far"), ("admin", PASSWORD)]:
             reads(user, password).close()

@@ -3,8 +3,9 @@
 //! Invariant: a user who is not the one that the source has under that name is dropped, so that its connections lose their rights. The standby
 //! gives its users ids of its own, so the record has the source's, from before each is created.
 //!
-//! Those that the standby had at first are its *own*. It keeps them, unless the source has had the same name and has dropped it. If the source
-//! has one too, only its password is the standby's. The login of whoever applies this, and its roles, stay as they are if they are own.
+//! Those that the standby had at first are its *own*. It keeps `admin`, and the others unless the source has had the same name and has dropped
+//! it. If the source has one too, only its password is the standby's. The login of whoever applies this, and its roles, stay as they are if they
+//! are own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,9 @@ use crate::backup::users::{replace_role, replace_user, restore_roles, restore_us
 use crate::client::{ADMIN, Client, code_of, documents};
 use crate::definition::without;
 use crate::hex;
+
+/// Every cluster is formed with one. The source's is not the same person, so dropping that must not lock the standby's operator out.
+const FIRST_USER: &str = "user admin.admin";
 
 /// By their keys.
 type Principals = BTreeMap<String, RawDocumentBuf>;
@@ -71,6 +75,7 @@ pub(super) fn apply_users(standby: &mut Standby, source: &Source, listed: &[RawD
     }
 
     let is_obsolete = |key: &String| match (wanted.get(key), earlier.get(key)) {
+        _ if key == FIRST_USER && own.contains(key) => false,
         (Some(wanted), _) if !is_user(wanted) => false,
         (Some(wanted), Some(identity)) => *identity != identity_of(wanted) && *identity != digest_of(wanted),
         (None, Some(_)) => true,
