@@ -29,7 +29,7 @@ pub use probe::is_anyone_at;
 pub use session::{ClusterTime, Command, ReadConcern, Session};
 pub use topology::{NoServer, Topology};
 pub use transaction::{BodyFailure, Outcome};
-pub use uri::{UriDatabase, without_password};
+pub use uri::{UriDatabase, with_host, without_password};
 pub use writer::{Sequence, Writer};
 
 /// Runs one command on `admin`, for a tool that needs no more.

@@ -56,6 +56,13 @@ pub fn without_password(text: &str) -> anyhow::Result<String> {
     Ok(format!("{SCHEME}{}{address}", user.unwrap_or_default()))
 }
 
+/// The same login and options, for another host.
+pub fn with_host(text: &str, host: &str) -> anyhow::Result<String> {
+    let Parts { login, authority, address, .. } = Parts::of(text)?;
+    let login = login.map(|login| format!("{login}@"));
+    Ok(format!("{SCHEME}{}{host}{}", login.unwrap_or_default(), &address[authority.len()..]))
+}
+
 impl Uri {
     /// Options that choose concerns, pool sizes or timeouts are ignored, because the workload fixes those.
     pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
@@ -139,6 +146,12 @@ mod tests {
         ] {
             assert_eq!(without_password(&format!("{SCHEME}{whole}")).unwrap(), format!("{SCHEME}{rest}"));
         }
+    }
+
+    #[test]
+    fn another_host_keeps_the_login_and_the_options() {
+        let moved = with_host("mongodb://ops:p@ss@a:1,b:2/shop?appName=me@home", "[::1]:3").unwrap();
+        assert_eq!(moved, "mongodb://ops:p@ss@[::1]:3/shop?appName=me@home");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{Document, GroupId, KeyZones, VersionGate, request};
+use waybill_protocol::{Document, GroupId, KeyZones, VersionGate, Writer, request};
 
 use super::global::Builder;
 use super::{Ddl, DdlCommand, unfinished};
@@ -71,6 +71,14 @@ impl DdlCommand<'_> {
         let zone = zone.map(str::to_owned);
         self.change(namespace, async move |worker, namespace| {
             let change = |entry: &CollectionEntry| entry.with_zone_range(&min, &max, zone.as_deref());
+            // A standby takes no range from a client, but has no reason to refuse one that it has.
+            if worker.writer() == Some(Writer::Client)
+                && let Some(route) = worker.load_ready(namespace).await?
+                && change(route.entry()).is_ok_and(|next| next.zone_ranges == route.entry().zone_ranges)
+                && worker.cluster_mode().await?.is_standby()
+            {
+                return Ok(());
+            }
             if let Some(zone) = &zone {
                 if !worker.load_groups().await?.iter().any(|group| group.key_zones.contains(zone)) {
                     return Err(no_such_zone(zone));

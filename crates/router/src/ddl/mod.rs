@@ -128,7 +128,7 @@ impl DdlCommand<'_> {
 }
 
 /// For whatever stops a command after its intent is stored. That is no refusal, since any router may finish the change.
-fn unfinished(cause: Cause) -> Cause {
+pub fn unfinished(cause: Cause) -> Cause {
     Cause::new(Code::HostUnreachable, format!("the change was begun, and may yet take effect: {}", cause.message))
 }
 

@@ -94,7 +94,7 @@ impl DdlCommand<'_> {
                 Err(Cause::new(Code(125), message))
             };
             worker.rename_if(&temporary.1, namespace, check).await?;
-            worker.confirm_definition().await
+            worker.confirm_definition().await.map_err(super::unfinished)
         };
         Ok(self.change(namespace, replace).await?)
     }

@@ -41,7 +41,8 @@ impl Peers {
         worker: Mailbox<Mail>,
         tls: Option<Certificates>,
     ) -> io::Result<()> {
-        let own = RouterAddress { machine: host_name(), http: reachable_http(config).to_string() };
+        let [http, listen] = [config.http, config.listen].map(|bound| reachable(config, bound).to_string());
+        let own = RouterAddress { machine: host_name(), http, listen };
         router.keep_clients(true);
         let peers = Arc::new(Self { router, own, tls, others: Mutex::default() });
         let lister = peers.clone();
@@ -103,13 +104,13 @@ fn is_unready(mut stream: impl Read + Write) -> io::Result<bool> {
 }
 
 /// If it listens on every address, the one from which it reaches the nodes. Connecting a UDP socket sends nothing.
-fn reachable_http(config: &RouterConfig) -> SocketAddr {
+fn reachable(config: &RouterConfig, bound: SocketAddr) -> SocketAddr {
     let source_for = |node: &String| -> io::Result<IpAddr> {
-        let socket = UdpSocket::bind((config.http.ip(), 0))?;
+        let socket = UdpSocket::bind((bound.ip(), 0))?;
         socket.connect(node)?;
         Ok(socket.local_addr()?.ip().to_canonical())
     };
-    let ip = Some(config.http.ip()).filter(|ip| !ip.is_unspecified());
+    let ip = Some(bound.ip()).filter(|ip| !ip.is_unspecified());
     let ip = ip.or_else(|| config.catalog.iter().find_map(|node| source_for(node).ok()));
-    SocketAddr::new(ip.unwrap_or(std::net::Ipv4Addr::LOCALHOST.into()), config.http.port())
+    SocketAddr::new(ip.unwrap_or(std::net::Ipv4Addr::LOCALHOST.into()), bound.port())
 }

@@ -71,7 +71,7 @@ pub(crate) enum Kind {
 pub(crate) enum Changes {
     /// The source's. Each group judges the writes that reach it.
     Documents,
-    /// Whatever else a standby has from its source: collections, indexes, users, roles and restored outcomes. See `standby::define`.
+    /// Whatever else a standby has from its source: collections, indexes, zone ranges, users, roles and restored outcomes. See `standby::define`.
     Definitions,
     /// Nothing, or what is this cluster's alone, such as its groups, ranges and settings. The catalog still refuses it a new collection.
     Own,
@@ -176,7 +176,7 @@ commands! {
     "configureCollectionBalancing": Other, admin, Own, operation(key_zones::configure_balancing);
     "addShardToZone": Other, admin, Own, operation(key_zones::add_shard);
     "removeShardFromZone": Other, admin, Own, operation(key_zones::remove_shard);
-    "updateZoneKeyRange": Other, admin, Own, operation(key_zones::update_range);
+    "updateZoneKeyRange": Other, admin, Definitions, operation(key_zones::update_range);
     "preferZone": Other, admin, Own, operation(balancing::prefer_zone);
     "locate": Other, any, Own, operation(sharding::locate);
 

@@ -7,7 +7,7 @@ use futures::future::LocalBoxFuture;
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{ClusterMode, Document, ModeKind, Writer};
-use waybill_router::{Operation, Result, SourceChange, SourceChangeKind};
+use waybill_router::{Operation, Result, SourceChange, SourceChangeKind, unfinished};
 
 use crate::call::{Call, writable};
 
@@ -25,25 +25,40 @@ pub(crate) async fn define(
         operation.admin().write_as(Writer::Follower(follower));
         return handler(call, operation).await;
     }
+    if call.options.in_transaction {
+        operation.admin().write_as(Writer::Client);
+        return handler(call, operation).await;
+    }
+    let mode = operation.admin().current_mode().await?;
     // This is how a cluster that has handed over is emptied, to follow its successor. An application's drop must go to that one.
     if call.name == "dropDatabase"
+        && mode.kind == ModeKind::Stopped
         && call.require(|user| user.may_on_cluster(Action::Restore)).is_ok()
-        && let mode @ ClusterMode { kind: ModeKind::Stopped, .. } = operation.admin().current_mode().await?
     {
         operation.admin().note_emptying(mode).await?;
         return handler(call, operation).await;
     }
     operation.admin().write_as(Writer::Client);
-    handler(call, operation).await?;
-    if !call.options.in_transaction {
-        operation.admin().confirm_definition().await?;
+    // The manual of 0.5.0 has ranges set on both clusters. This succeeds only for one that has come from the source already.
+    if call.name == "updateZoneKeyRange" && mode.is_standby() {
+        return handler(call, operation).await;
     }
-    Ok(())
+    let outcome = match handler(call, operation).await {
+        Ok(()) => operation.admin().confirm_definition().await,
+        failed => failed,
+    };
+    match outcome {
+        // Whatever it had stored before the stop is drained, so this is no refusal.
+        Err(error) if error.cause.code == Code::UserWritesBlocked && mode.is_writable() => {
+            Err(unfinished(error.cause).into())
+        }
+        outcome => outcome,
+    }
 }
 
 /// `{standbyStatus: 1}` gives the cluster's `state`: `copying`, `following`, `promoting` or `promoted`; `stopped` if it has handed over to
 /// its standby; or `none`. A standby adds `lagSeconds`, and with a copy its `consistentTime` and `consistentDate`. A stopped source that has
-/// begun to be emptied adds `emptiedAfter`. With `damage`, it also counts the groups that have been lost or vouched for.
+/// begun to be emptied adds `emptiedAfter`, and a writable cluster its `routers`. With `damage`, it also counts the groups that have been lost or vouched for.
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let counts_damage = call.arguments.flag("damage")?;
     call.finish_arguments()?;
@@ -56,6 +71,10 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     status.lag.into_iter().for_each(|lag| _ = call.reply.double("lagSeconds", lag.as_secs_f64()));
     status.source.into_iter().for_each(|hosts| _ = call.reply.string("source", &hosts));
     status.emptied_after.into_iter().for_each(|time| _ = call.reply.fields(&rawdoc! { "emptiedAfter": time }));
+    if status.mode.is_writable() {
+        let routers = operation.admin().list_routers().await?;
+        call.reply.array("routers", routers.iter().map(String::as_str), crate::writer::Writer::string);
+    }
     if counts_damage {
         call.reply.long("damage", operation.admin().count_damage().await?.cast_signed());
     }

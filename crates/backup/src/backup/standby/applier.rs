@@ -2,7 +2,7 @@
 //!
 //! Invariant: a batch ends between two of the source's times, so it divides no transaction, and the checkpoint moves in the same transaction.
 //! A change of a definition cannot be part of one. It comes between two batches, and is made again if the follower dies before the second.
-//! A replay is not trusted: a round that has listed the source's definitions ends by comparing the standby's with those.
+//! A replay is not trusted: a round that has listed the source's definitions compares the standby's with those before its last batch.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -162,14 +162,18 @@ impl<'a> Applier<'a> {
             run.marks.iter_mut().for_each(|mark| mark.date = reached_at(mark.date));
             match next_definition {
                 Some(time) => self.apply_run(&run, self.at(time_before(time)).position, None, Blocks::default())?,
-                None => break self.apply_run(&run, last, is_last.then_some(began), certain)?,
+                None => {
+                    // No definition changes from here on, so the standby has the round's key zones before it shows its time.
+                    collections.filter(|_| is_last).map_or(Ok(()), |collections| self.compare(collections))?;
+                    break self.apply_run(&run, last, is_last.then_some(began), certain)?;
+                }
             }
         }
         if let Some(end) = end {
             self.journal(end.certain)?;
             self.commit(Checkpoint { position: end.position, ..self.checkpoint.clone() }, Contents::default())?;
         }
-        collections.filter(|_| is_last).map_or(Ok(()), |collections| self.compare(collections))
+        Ok(())
     }
 
     /// When it began, by the standby's clock.
@@ -178,7 +182,7 @@ impl<'a> Applier<'a> {
         Ok(now.saturating_add_millis(-i64::try_from(round.began.elapsed().as_millis())?))
     }
 
-    /// With the source's at the checkpoint's time.
+    /// With the source's at the end of a round whose changes of definitions have all been applied.
     fn compare(&mut self, wanted: &[Listed]) -> Result<()> {
         let mut next = self.checkpoint.clone();
         if conform(&mut self.standby.client, &self.definitions, wanted, &mut next)? {

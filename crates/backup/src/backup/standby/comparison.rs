@@ -23,7 +23,7 @@ use crate::client::{ADMIN, Client, code_of};
 use crate::definition::{Definition, without};
 use crate::key_zones::check_zones_have_groups;
 
-/// `wanted` is as of the checkpoint's time. True if an index was changed, and so the `next` checkpoint must be stored.
+/// The source changed no definition between the checkpoint and `wanted`. True if an index was changed, and so the `next` checkpoint must be stored.
 pub(super) fn conform(
     client: &mut Client,
     definitions: &Definitions,
