@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -16,7 +17,7 @@ from tools import finish, relay, started, wait_for, waybill
 
 from drills.launcher import paused
 
-ILLEGAL_OPERATION = 20
+HOST_UNREACHABLE, ILLEGAL_OPERATION = 6, 20
 
 
 def promotion(pair: Pair, *flags: str) -> list[str]:
@@ -137,6 +138,46 @@ def test_no_source_is_stopped_for_a_standby_that_cannot_take_the_rest():
         eventually(lambda: "NO ROOM" not in pair.standby.verdict(), "the standby has room")
         assert pair.promote("--planned")["drained"]
         pair.assert_alike()
+
+
+def test_no_source_is_stopped_while_the_standby_builds_an_index():
+    with Pair.running(1, 1) as pair:
+        parcels = pair.near.shop.parcels
+        parcels.insert_many({"scans": list(range(1000))} for _ in range(1500))
+        with pair.following():
+            parcels.create_index("scans")
+            pair.catch_up()
+            with started(*promotion(pair, "--planned")) as switch:
+                eventually(lambda: switch.poll() is not None or mode_of(pair.near) == "stopped", "the switch has decided", 120)
+                assert "scans_1" in pair.far.shop.parcels.index_information()
+                finish(switch)
+
+
+def test_a_source_is_stopped_through_a_router_that_the_follower_was_not_given():
+    with Pair.running(1, 1) as pair, pair.source.router(1) as survivor:
+        given = f"127.0.0.1:{pair.source.ports[0]}"
+        eventually(lambda: len(survivor.admin.command("standbyStatus")["routers"]) == 2, "both routers are listed")
+        with started("standby", "follow", "--from", f"mongodb://{given}/", "--to", pair.standby.uri) as follower:
+            wait_for(follower, "the standby has reached")
+        pair.source.expects_dead.add("router-0")
+        pair.source.kill("router-0")
+        survivor.shop.things.insert_one({})
+        assert pair.promote()["drained"]
+        assert pair.far.shop.things.count_documents({}) == 1
+        with fails(WRITES_BLOCKED):
+            survivor.shop.things.insert_one({})
+
+
+def test_a_change_that_was_made_before_the_stop_is_not_called_refused():
+    with Cluster.running(1) as cluster, cluster.router(0) as client, ThreadPoolExecutor() as pool:
+        client.shop.command("createUser", "clerk", pwd=PASSWORD, roles=[])
+        # Its answer is held until every router has had time to learn of it.
+        grant = pool.submit(client.shop.command, "grantRolesToUser", "clerk", roles=["read"])
+        eventually(lambda: client.shop.command("usersInfo")["users"][0]["roles"], "the change has been made")
+        client.admin.command({"changeClusterMode": "stopped", "from": Int64(0), "serial": Int64(1)})
+        assert grant.exception() is None or grant.exception().code == HOST_UNREACHABLE
+        with fails(WRITES_BLOCKED):
+            client.shop.command("dropUser", "clerk")
 
 
 def test_a_promotion_that_waits_for_a_vouching_tells_of_the_loss():

@@ -21,7 +21,7 @@ use super::install::install;
 use super::reader::{SourceSilent, Step, Steps};
 use super::records::{CHECKPOINT, COPY, Checkpoint, CopyUnderWay, Damage, Source};
 use super::show_time;
-use super::take_over::{is_source_whole, restate, take_over};
+use super::take_over::{is_source_whole, note_routers, restate, take_over};
 use super::target::{ModeChange, Standby, Status, count_damage, read_record};
 use crate::backup::snapshot::cluster_id;
 use crate::client::{Client, HISTORY_LOST, Target, code_of, may_pass};
@@ -35,6 +35,7 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(10)];
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 const SOURCE_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const AWAITING_BUILDS: &str = "Waiting for the standby to build its indexes";
 
 #[derive(clap::Args)]
 pub struct FollowArgs {
@@ -193,6 +194,7 @@ impl Follower<'_> {
         let unfinished = read_record::<CopyUnderWay>(&mut standby.client, COPY)?;
         let client = &mut Client::new(self.from, 0)?;
         ensure!(cluster_id(client)? == self.source.cluster, Fatal("another cluster now has the source's addresses"));
+        note_routers(standby, Status::fetch(client)?)?;
         let damage = Damage { source: count_damage(client)?, standby: count_damage(&mut standby.client)? };
         let checkpoint = match held {
             Some(held) if !*needs_copy && unfinished.is_none() && held.damage.standby == damage.standby => held,
@@ -247,7 +249,7 @@ impl Follower<'_> {
                     // A stopped source's feeds have waited for whatever was prepared, so a second round finds every outcome settled.
                     Some(_) if is_first && !is_settled => {}
                     // It is better to wait for them while the source takes writes.
-                    None if is_building && is_first => eprintln!("Waiting for the standby to build its indexes"),
+                    None if is_building && is_first => eprintln!("{AWAITING_BUILDS}"),
                     None if is_building => {}
                     _ => return Ok(()),
                 }
@@ -262,7 +264,7 @@ impl Follower<'_> {
                 let is_whole = count_damage(&mut applier.standby().client)? == damage.standby;
                 ensure!(is_whole, NeedsCopy("the standby has lost a group, or had an old disk vouched for"));
                 if self.kind == ModeKind::Standby {
-                    self.check_source(source)?;
+                    note_routers(applier.standby(), self.check_source(source)?)?;
                 }
             }
         }

@@ -1,18 +1,19 @@
 //! The source, as a promotion finds it and stops it.
 //!
-//! Invariant: silence is not consent. A source is taken for lost only if nothing answers at any of its addresses. Once anything has, running
-//! out of patience is a failure, so no timer decides that the standby may be opened.
+//! Invariant: silence is not consent. A source is taken for lost only if nothing answers at any of its routers' addresses. Once anything has,
+//! running out of patience is a failure, so no timer decides that the standby may be opened.
 
+use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::{Timestamp, rawdoc};
-use waybill_client::{Deployment, is_anyone_at};
+use waybill_client::{Deployment, is_anyone_at, with_host};
 use waybill_protocol::ModeKind;
 
-use super::records::{Position, Source};
+use super::records::{Position, Routers, Source};
 use super::target::{ModeChange, Status, spread_mode};
 use crate::backup::snapshot::{cluster_id, pick_time};
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of};
@@ -53,25 +54,55 @@ pub(super) enum Standing {
 }
 
 impl OldSource {
-    /// Nothing if nothing answers, either at the address that is `given` or at the one that the follower stored.
-    pub(super) fn reach(given: Option<&str>, source: &Source, is_planned: bool) -> Result<Option<Self>> {
+    /// Nothing if nothing answers: at the address that is `given`, at the one that the follower stored, or as the source at one of
+    /// its `routers`.
+    pub(super) fn find(
+        given: Option<&str>,
+        source: &Source,
+        routers: &Routers,
+        is_planned: bool,
+    ) -> Result<Option<(Self, Standing)>> {
         // Release 0.5.0 could store another host's name in the address, but its list of hosts is right.
         let is_sound = |uri: &&str| Deployment::hosts_in(uri).is_ok_and(|hosts| hosts.join(",") == source.hosts);
         let stored = Some(source.uri.as_str()).filter(is_sound);
         // With no authority to trust, whatever listens there counts.
         let bare = format!("mongodb://{}/?tlsCAFile=", source.hosts);
-        if !is_anyone_at(&Vec::from_iter(given.into_iter().chain([stored.unwrap_or(&bare)])), ANSWER_PATIENCE)? {
-            return Ok(None);
+        let named = Vec::from_iter(given.into_iter().chain([stored.unwrap_or(&bare)]));
+        // All are probed at once, so that a lost source costs one patience.
+        let probe =
+            |uri: String| thread::spawn(move || anyhow::Ok(is_anyone_at(&[&uri], ANSWER_PATIENCE)?.then_some(uri)));
+        let others = routers.addresses.iter().filter(|address| may_lead_to(source, address));
+        let others = others.map(|address| with_host(named[0], address).map(probe)).collect::<Result<Vec<_>>>()?;
+        if is_anyone_at(&named, ANSWER_PATIENCE)? {
+            let uri = given.or(stored).context("its stored address is spoilt; give --from")?;
+            let old = Self::connect(uri, is_planned)?;
+            match old.standing(source)? {
+                // The applications' name for the source has been moved already.
+                Standing::IsTheStandby if given.is_none() => {}
+                standing => return Ok(Some((old, standing))),
+            }
         }
-        let uri = given.or(stored).context("its stored address is spoilt; give --from")?;
+        for probe in others {
+            let Some(uri) = probe.join().expect("a probe does not panic")? else { continue };
+            let old = Self::connect(&uri, is_planned)?;
+            match old.standing(source)? {
+                // Two regions may use the same addresses.
+                Standing::IsTheStandby | Standing::Stranger => {}
+                standing => return Ok(Some((old, standing))),
+            }
+        }
+        Ok(None)
+    }
+
+    fn connect(uri: &str, is_planned: bool) -> Result<Self> {
         let (began, deployment) = (Instant::now(), Target::at(uri).connect().context("give --from to log in there")?);
         let login_time = began.elapsed();
         deployment.limit_silence(ROUTER_SILENCE_MAX + 2 * login_time);
         let patience = if is_planned { PLANNED_PATIENCE } else { STEP_PATIENCE } + 8 * login_time;
-        Ok(Some(Self { deployment, login_time, patience }))
+        Ok(Self { deployment, login_time, patience })
     }
 
-    pub(super) fn standing(&self, source: &Source) -> Result<Standing> {
+    fn standing(&self, source: &Source) -> Result<Standing> {
         let (cluster, status) = self.ask(|client| Ok((cluster_id(client)?, Status::fetch(client)?)))?;
         Ok(match status.kind()? {
             _ if cluster == source.standby => Standing::IsTheStandby,
@@ -125,4 +156,11 @@ impl OldSource {
         let Ok(outcome) = answer.recv_timeout(self.patience) else { bail!(PartlySilent) };
         outcome
     }
+}
+
+/// A loopback address leads to the source only if that is on this machine.
+fn may_lead_to(source: &Source, router: &str) -> bool {
+    let is_local =
+        |host: &str| host.starts_with("localhost:") || host.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+    !is_local(router) || source.hosts.split(',').any(is_local)
 }

@@ -17,10 +17,10 @@ use waybill_document::Code;
 use waybill_protocol::ModeKind;
 
 use super::applier::Applier;
-use super::follow::{Follower, Goal, Pace, ROUTER_SILENCE_MAX};
+use super::follow::{AWAITING_BUILDS, Follower, Goal, Pace, ROUTER_SILENCE_MAX};
 use super::install::{drop_parts, install};
 use super::old_source::{OldSource, PartlySilent, Standing, TOO_FAR_BEHIND};
-use super::records::{CHECKPOINT, Checkpoint, Followed, Position, SOURCE, Source};
+use super::records::{CHECKPOINT, Checkpoint, Followed, Position, ROUTERS, SOURCE, Source};
 use super::take_over::holds_data;
 use super::target::{ModeChange, Standby, Status, count_damage, read_record, read_records, spread_mode};
 use super::{add_time, show_time};
@@ -221,18 +221,13 @@ impl Promotion<'_> {
     }
 
     /// Nothing if it does not answer.
-    fn find_source(&self) -> Result<Option<(OldSource, Standing)>> {
-        let given = self.args.from.as_deref();
-        let Some(old) = OldSource::reach(given, self.source, self.args.planned)? else { return Ok(None) };
-        Ok(match old.standing(self.source)? {
-            // The applications' name for the source has been moved already.
-            Standing::IsTheStandby if given.is_none() => None,
-            standing => Some((old, standing)),
-        })
+    fn find_source(&mut self) -> Result<Option<(OldSource, Standing)>> {
+        let routers = read_record(self.client, ROUTERS)?.unwrap_or_default();
+        OldSource::find(self.args.from.as_deref(), self.source, &routers, self.args.planned)
     }
 
     /// For a source that was promoted over, and has come back. One that has been emptied and refilled since is no longer that source.
-    fn stop_returned(&self) -> Result<()> {
+    fn stop_returned(&mut self) -> Result<()> {
         if let Some((old, Standing::Serving(status) | Standing::Stopped(status))) = self.find_source()? {
             old.stop(status)?;
             eprintln!("The old source has come back, and its writes have been stopped for good");
@@ -250,15 +245,22 @@ impl Promotion<'_> {
         }
     }
 
+    /// Returns once the standby has that time and has built its indexes.
     /// It leaves the work to a follower that is making progress, since one that is fenced may be started again at once.
     fn reach(&mut self, old: &OldSource, time: Timestamp) -> Result<()> {
         let (mut standstill, mut last) = (STANDSTILL + 2 * old.login_time, (None, Instant::now()));
+        let mut has_told = false;
         loop {
             let status = Status::fetch(self.client)?;
             ensure!(status.is_standby(), "someone else has opened the standby");
             if status.consistent_time >= Some(time) {
-                return Ok(());
-            } else if status.consistent_time != last.0 {
+                if read_record::<Checkpoint>(self.client, CHECKPOINT)?.is_none_or(|it| it.building.is_empty()) {
+                    return Ok(());
+                } else if !std::mem::replace(&mut has_told, true) {
+                    eprintln!("{AWAITING_BUILDS}");
+                }
+            }
+            if status.consistent_time != last.0 {
                 last = (status.consistent_time, Instant::now());
             } else if last.1.elapsed() >= standstill {
                 let serial = fence_follower(self.client, status.kind()?)?;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! source                  whose standby it is
+//! routers                 the source's, when the follower last asked
 //! checkpoint              which time of the source's it holds; absent until the first copy is whole
 //! copy                    a copy is under way
 //! users                   the source's users and roles, as far as they have been applied
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const ALL: &str = "standby.";
 pub(super) const SOURCE: &str = "standby.source";
+pub(super) const ROUTERS: &str = "standby.routers";
 pub(super) const CHECKPOINT: &str = "standby.checkpoint";
 pub(super) const COPY: &str = "standby.copy";
 pub(super) const USERS: &str = "standby.users";
@@ -42,6 +44,12 @@ pub(super) struct Source {
     pub(super) began: Timestamp,
     /// Of the source's mode, when the standby began to follow it.
     pub(super) mode_serial: i64,
+}
+
+/// Where the source's routers say that they answer clients. From the standby's machines such an address may lead elsewhere.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Routers {
+    pub(super) addresses: Vec<String>,
 }
 
 /// A place in the source's changes and outcomes, from which the reader can go on.

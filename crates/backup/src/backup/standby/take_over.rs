@@ -10,7 +10,7 @@ use waybill_protocol::ModeKind;
 
 use super::follow::SourceLeft;
 use super::reader::NOT_FINALISED;
-use super::records::{ALL, CHECKPOINT, Checkpoint, Damage, SOURCE, Source, consumer_of, record};
+use super::records::{ALL, CHECKPOINT, Checkpoint, Damage, ROUTERS, Routers, SOURCE, Source, consumer_of, record};
 use super::target::{ModeChange, Standby, Status, read_record};
 use super::users::choose_own;
 use crate::backup::archive::Outline;
@@ -80,6 +80,15 @@ pub(super) fn restate(standby: &mut Standby, source: &Source) -> Result<()> {
     standby.keep(&[record(SOURCE, source)?])?;
     // The marker comes before any data, so that no transaction of the source's is ever called aborted here.
     standby.client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": source.began})
+}
+
+/// Stores the routers that the source's status lists, for a promotion to try.
+pub(super) fn note_routers(standby: &mut Standby, of_source: Status) -> Result<()> {
+    let routers = Routers { addresses: of_source.routers };
+    if routers.addresses.is_empty() || read_record(&mut standby.client, ROUTERS)?.as_ref() == Some(&routers) {
+        return Ok(());
+    }
+    standby.keep(&[record(ROUTERS, &routers)?])
 }
 
 /// Whether the source has lost nothing since the standby's data was copied. If a vouched catalog has forgotten when that was, only a

@@ -28,6 +28,9 @@ pub(super) struct Status {
     pub(super) lag_seconds: Option<f64>,
     pub(super) source: Option<String>,
     emptied_after: Option<Timestamp>,
+    /// Release 0.5.0 lists none.
+    #[serde(default)]
+    pub(super) routers: Vec<String>,
 }
 
 /// One change of a cluster's mode. It may be sent any number of times.
