@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -166,6 +167,21 @@ def test_a_source_is_stopped_through_a_router_that_the_follower_was_not_given():
         assert pair.far.shop.things.count_documents({}) == 1
         with fails(WRITES_BLOCKED):
             survivor.shop.things.insert_one({})
+
+
+def test_a_source_that_is_full_of_connections_is_not_taken_for_lost():
+    with Cluster.running(1, settings={"connections_max": 50}) as source, Cluster.running(1) as standby:
+        pair = Pair(source, standby)
+        with pair.near, pair.far:
+            with pair.following():
+                pass
+            with contextlib.ExitStack() as rush:
+                for port in source.ports * 200:
+                    rush.enter_context(socket.create_connection(("127.0.0.1", port)))
+                with started(*promotion(pair)) as promoting:
+                    promoting.communicate(timeout=120)
+            if mode_of(pair.far) == "writable":
+                assert eventually(lambda: mode_of(pair.near), "the source answers") == "stopped"
 
 
 def test_a_change_that_was_made_before_the_stop_is_not_called_refused():

@@ -25,7 +25,7 @@ pub use caller::{Caller, Deployment};
 pub use connection::application_name;
 pub use error::{Error, is_passing};
 pub use pool::Pool;
-pub use probe::is_anyone_at;
+pub use probe::{is_anyone_at, is_router_at};
 pub use session::{ClusterTime, Command, ReadConcern, Session};
 pub use topology::{NoServer, Topology};
 pub use transaction::{BodyFailure, Outcome};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::{Timestamp, rawdoc};
-use waybill_client::{Deployment, is_anyone_at, with_host};
+use waybill_client::{Deployment, is_anyone_at, is_router_at, with_host};
 use waybill_protocol::ModeKind;
 
 use super::records::{Position, Routers, Source};
@@ -70,7 +70,7 @@ impl OldSource {
         let named = Vec::from_iter(given.into_iter().chain([stored.unwrap_or(&bare)]));
         // All are probed at once, so that a lost source costs one patience.
         let probe =
-            |uri: String| thread::spawn(move || anyhow::Ok(is_anyone_at(&[&uri], ANSWER_PATIENCE)?.then_some(uri)));
+            |uri: String| thread::spawn(move || anyhow::Ok(is_router_at(&uri, ANSWER_PATIENCE)?.then_some(uri)));
         let others = routers.addresses.iter().filter(|address| may_lead_to(source, address));
         let others = others.map(|address| with_host(named[0], address).map(probe)).collect::<Result<Vec<_>>>()?;
         if is_anyone_at(&named, ANSWER_PATIENCE)? {
