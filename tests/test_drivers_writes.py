@@ -21,6 +21,7 @@ import pytest
 from harness import ROOT, eventually, free_ports
 from pymongo import InsertOne, MongoClient, UpdateOne
 from pymongo.errors import PyMongoError
+from raw import Connection
 
 from drills.cluster import Cluster
 from drills.launcher import paused
@@ -127,6 +128,27 @@ def test_a_router_that_is_cut_off(cluster, writers):
     with writers(cluster.uri) as running, cluster.firewall.cut(cluster.routers()[:1], nodes_of(cluster)):
         time.sleep(3)
         running.await_each_worker()
+
+
+def test_a_long_cut_leaves_a_router_seeming_faster_than_one_that_drains(cluster):
+    """A drain holds a driver's average at 100 ms. A busy machine only adds to a timing, so the least of many is taken."""
+    if why := cluster.firewall.why_unavailable():
+        pytest.skip(why)
+    cluster.wait_until_healthy()
+    router = cluster.routers()[0]
+    with Connection(router.port) as monitor, Connection(router.port) as pooled:
+        for connection in (monitor, pooled):
+            connection.command("admin", {"hello": 1, "client": {"driver": {"name": "PyMongo", "version": "4"}}})
+
+        def time_hello():
+            began = time.monotonic()
+            assert monitor.command("admin", {"hello": 1})["ok"]
+            return time.monotonic() - began
+
+        with cluster.firewall.cut([router], nodes_of(cluster)):
+            eventually(lambda: pooled.command("freight", {"find": "calls", "limit": 1}).get("code") == 11602, "the router gives up")
+            assert time_hello() >= 0.2
+            assert 0.04 <= min(time_hello() for _ in range(20)) < 0.085
 
 
 def test_an_orderly_restart_of_the_only_router(cluster, writers):

@@ -34,6 +34,8 @@ const REMINDER_DIVISOR: u32 = 5;
 const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
 /// Node's driver repeats its latest timing until that counts in full, so its pool's requests need not wait as long.
 const SLOW_FIRST_HELLO_OF_NODE: Duration = Duration::from_millis(50);
+/// For a router that is cut off. Its average must stay well below a drain's, which may soon have to outdo it.
+const SLOW_HELLO_IN_A_CUT: Duration = Duration::from_millis(250);
 const CHECK_HELD_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +101,8 @@ pub(crate) enum Monitor {
         is_steered: bool,
         /// It has had a whole `SLOW_HELLO`, which its first never is.
         was_slowed: bool,
+        /// The router was cut off at its last `hello`.
+        was_cut_off: bool,
     },
     /// Its driver times the router on another connection. It may take one heartbeat to find that closed, and one to open it.
     Streaming { heartbeat: Duration },
@@ -120,12 +124,15 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
     let first_delay = client.map(|client| first_hello_delay(call, client));
     let monitor = &call.connection.monitor;
     if let Some(delay) = first_delay {
-        monitor.set((!delay.is_zero()).then_some(Monitor::Polling { is_steered: false, was_slowed: false }));
+        monitor.set((!delay.is_zero()).then_some(Monitor::Polling {
+            is_steered: false,
+            was_slowed: false,
+            was_cut_off: false,
+        }));
     }
     if !call.router_is(Leaving::Steering) {
-        // Less than a drain's delay, which may soon have to outdo it.
-        if call.worker().is_giving_up() && !call.streams && monitor.get().is_some() {
-            call.worker().sleep(SLOW_FIRST_HELLO).await;
+        if !call.streams {
+            steer_if_cut_off(call, client.is_some()).await;
         }
         return;
     }
@@ -135,12 +142,31 @@ pub(crate) async fn steer(call: &Call<'_>, client: Option<&RawDocument>) {
         let was_slowed = matches!(monitor.get(), Some(Monitor::Polling { was_slowed: true, .. }));
         call.worker().sleep(first_delay.unwrap_or(if was_slowed { slow / REMINDER_DIVISOR } else { slow })).await;
         if let Some(Monitor::Polling { .. }) = monitor.get() {
-            monitor.set(Some(Monitor::Polling { is_steered: true, was_slowed: first_delay.is_none() }));
+            monitor.set(Some(Monitor::Polling {
+                is_steered: true,
+                was_slowed: first_delay.is_none(),
+                was_cut_off: false,
+            }));
         }
     }
     // A command may be waiting for a new connection, and must get it before the process ends.
     if call.router_is(Leaving::Closed) && client.is_none_or(|client| Role::of(call, client) == Role::Monitor) {
         std::future::pending::<()>().await;
+    }
+}
+
+async fn steer_if_cut_off(call: &Call<'_>, is_first: bool) {
+    let Some(mut monitor) = call.connection.monitor.get() else { return };
+    let is_cut_off = call.worker().is_giving_up();
+    let is_news = match &mut monitor {
+        Monitor::Polling { was_cut_off, .. } => !std::mem::replace(was_cut_off, is_cut_off),
+        Monitor::Streaming { .. } => false,
+    };
+    call.connection.monitor.set(Some(monitor));
+    if is_cut_off {
+        // A connection's first timing may count in full.
+        let divisor = if is_news && !is_first { 1 } else { REMINDER_DIVISOR };
+        call.worker().sleep(SLOW_HELLO_IN_A_CUT / divisor).await;
     }
 }
 
