@@ -25,6 +25,11 @@ def update(name, query, change, **fields):
     return {"update": name, "updates": [{"q": query, "u": change}], **fields}
 
 
+def filling_the_head(statement):
+    """A driver cuts only a write that is large. The first 8 MiB of its copies are the same."""
+    return {**statement, "q": {**statement["q"], "$comment": "x" * (8 << 20)}}
+
+
 def contents(db):
     return {name: list(db[name].find().sort("_id")) for name in db.list_collection_names()}
 
@@ -54,14 +59,31 @@ def test_another_statement_under_a_used_number_is_neither_run_nor_acknowledged(d
         assert contents(db) == stored
 
 
+@pytest.mark.parametrize(("first", "second"), [(0, 1), (1, 0), (1, 2), (2, 1)])
+def test_a_write_that_only_begins_like_the_last_is_refused(db, session, first, second):
+    """No receipt but the first statement's is common to both. The rest of one copy is in another group, or absent."""
+    name, (key, *others) = session.collection.name, session.keys
+
+    def add_to(*keys):
+        return {"update": name, "updates": [{"q": {"_id": it}, "u": {"$inc": {"n": 1}}} for it in keys]}
+
+    copies = [add_to(key), add_to(key, others[0]), add_to(key, others[1], others[1])]
+    assert session.retryable(copies[first])["nModified"] == first + 1
+    stored = contents(db)
+    assert_refused(session.retryable(copies[second], router=1))
+    assert session.retryable(copies[first], router=1)["nModified"] == first + 1
+    assert contents(db) == stored
+
+
 @pytest.mark.parametrize("query", [{"_id": 1}, {"name": "one"}])
 def test_a_receipt_keeps_its_digest_when_its_range_moves(client, db, session, query):
-    """The copies begin alike and differ in length, so only the receipts can tell them apart."""
+    """The copies have the same head and differ in length, so only the receipts can tell them apart."""
     pallets = shard(db.pallets)
     pallets.insert_one({"_id": 1, "name": "one", "n": 0})
 
     def add(*amounts):
-        return {"update": "pallets", "updates": [{"q": query, "u": {"$inc": {"n": amount}}} for amount in amounts]}
+        first, *rest = ({"q": query, "u": {"$inc": {"n": amount}}} for amount in amounts)
+        return {"update": "pallets", "updates": [filling_the_head(first), *rest]}
 
     assert session.retryable(add(1, 10))["nModified"] == 2
     for group in ("g0", "g1"):
@@ -81,6 +103,7 @@ def test_a_retry_matches_with_its_fields_in_another_order_and_cut_at_another_sta
 
     change = {"$inc": {"n": 1, "m": 1}, "$set": {"stops": [{"port": "Oslo", "at": {"day": 1, "hour": 2}}]}}
     updates = [{"q": {"_id": key, "n": {"$gte": 0, "$lt": 5}}, "u": change} for key in session.keys]
+    updates[0] = filling_the_head(updates[0])
     assert session.retryable({"update": name, "updates": updates[:2]})["nModified"] == 2
     for count in (2, 1, 3):
         again = session.retryable({"update": name, "updates": turned(updates[:count]), "maxTimeMS": 60_000}, router=1)

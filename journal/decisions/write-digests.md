@@ -8,7 +8,7 @@
 
 **The design** (`router/write/digests.rs`, `protocol/digest.rs`) has two layers.
 
-- *Each statement has a digest* of 64 bits: of its namespace, kind, documents and `let`, before `$$NOW` is bound. It is stored inside the receipt, as `StatementResult::Bound`, so it goes wherever that goes: into prepare records, with moved ranges, and out of key zones.
+- *Each statement has a digest* of 64 bits: of its namespace, kind, documents and `let`, before `$$NOW` is bound, and of its write's *head*, the statements that begin in its first 8 MiB. It is stored inside the receipt, as `StatementResult::Bound`, so it goes wherever that goes: into prepare records, with moved ranges, and out of key zones.
   A group stops at a receipt with another digest, and the router turns that into the error. Backups and standbys carry no receipts: they refuse the number.
 - *The claim has a digest of the whole write,* in the bits of the attempt that a claim replica already stores. That stops a copy that is bound for another group. If the claim replicas are silent it runs there, and is stored as well as acknowledged. That harms only Go's retry, which therefore waits for them.
 
@@ -40,9 +40,11 @@ A router that cannot yet tell, having started while the catalog is silent, sends
 **What is left.**
 
 - A new write that is the same as the last, under its number, is a retry to any server.
-- If two copies differ in length, the claim compares only their first statements. An exclusive one is refused instead, so a true retry of such a `bulkWrite` that is cut elsewhere gets the error.
+- If two copies have the same head of 8 MiB and differ in length, only the receipts tell the rest apart. An exclusive claim is refused instead, so a true retry of such a `bulkWrite` that is cut elsewhere gets the error.
 - A Go map as a shard key's *value* can put a retry in another range under the same digest. Such a key cannot be matched reliably either.
 
 **Wrong guesses.** One claim replica's word was at first enough to refuse a write. But a mismatch can take the two that had not heard of the first, and the true retry was then refused. It now takes three, or one once the wait has run out.
+
+A digest at first covered its own statement alone, and we trusted the receipts to expose the rest of a write that began like the last. [They are in other groups](../bugs/retries/bug-javas_bulk_write_that_begins_like_the_last_is_acknowledged_without_its_first_write.md).
 
 Four tests moved a date inside `let` to stand for the time between two copies. Those are different statements now, so they wait for a real deadline.

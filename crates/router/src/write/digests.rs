@@ -3,6 +3,9 @@
 //! Stock drivers can send other statements under a number that they have used. So each statement of a retryable write is sent with
 //! its digest, and its receipt keeps that wherever it goes. The write's claim has a digest too, for a copy that is bound elsewhere.
 //!
+//! Each digest covers the write's *head* as well. Otherwise a write that shares one statement with the last would have that answered
+//! from its receipt, while the rest ran in groups that have none.
+//!
 //! Invariant: every result that may come of a client's receipt passes `Digests::open`. One that has not is no outcome to `Applied`.
 
 use std::rc::Rc;
@@ -17,6 +20,10 @@ use super::op::WriteOp;
 use crate::error::{Cause, Result, number_reused};
 use crate::operation::{Operation, Scope, perform_noted};
 use crate::runtime::Calls;
+
+/// A write's head is its statements that begin within so many bytes, which is all of most writes. A driver may cut a retry at
+/// another statement, but only to fill a message of 48 MB. Both copies then have all but 16 MiB of that, and so the same head.
+const HEAD_BYTES: usize = 8 << 20;
 
 pub(super) type Receipts = Vec<(u32, StatementResult)>;
 
@@ -40,18 +47,18 @@ impl Operation {
             return Ok(());
         }
         let variables = variables.map_or(0, |variables| unordered_hash(variables, 0));
-        let (mut statements, mut pacer) = (Vec::new(), self.worker.pacer());
+        let (mut digester, mut pacer) = (Digester::default(), self.worker.pacer());
         for (namespace, writes) in writes {
             let name = NameHash::of(namespace);
             for write in writes {
-                statements.push(digest_of(write, name, variables));
+                digester.add(write, name, variables);
                 pacer.pause_if_due().await;
             }
         }
         perform_noted!(self, async {
             let may_be_sent = self.worker.has_found_open(VersionGate::WRITE_DIGESTS)
                 || VersionGate::WRITE_DIGESTS.is_open_at(Box::pin(self.worker.recent_cluster_version()).await);
-            self.digests = Digests { statements: Some(statements.into()), may_be_sent };
+            self.digests = Digests { statements: Some(digester.finish()), may_be_sent };
             self.claim_unless_carried().await
         })
     }
@@ -113,7 +120,29 @@ impl Digests {
     }
 }
 
-fn digest_of(write: &WriteOp, name: NameHash, variables: u64) -> StatementDigest {
+#[derive(Default)]
+struct Digester {
+    statements: Vec<u64>,
+    head: u64,
+    bytes: usize,
+}
+
+impl Digester {
+    fn add(&mut self, write: &WriteOp, name: NameHash, variables: u64) {
+        let (hash, bytes) = hash_and_size(write, name, variables);
+        if self.bytes < HEAD_BYTES {
+            self.head = (self.head ^ hash).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32);
+        }
+        self.bytes += bytes;
+        self.statements.push(hash);
+    }
+
+    fn finish(self) -> Rc<[StatementDigest]> {
+        self.statements.iter().map(|hash| StatementDigest((hash ^ self.head).to_le_bytes())).collect()
+    }
+}
+
+fn hash_and_size(write: &WriteOp, name: NameHash, variables: u64) -> (u64, usize) {
     let (kind, parts): (u8, [Option<&Document>; 4]) = match write {
         WriteOp::Insert(document) => (0, [Some(document), None, None, None]),
         WriteOp::Update { query, update, upsert, multi, image } => {
@@ -130,7 +159,7 @@ fn digest_of(write: &WriteOp, name: NameHash, variables: u64) -> StatementDigest
     let seed = name.bits().wrapping_add(kind.into()) ^ if kind == 0 { 0 } else { variables };
     let add =
         |seed: u64, part: Option<&Document>| part.map_or(seed.rotate_left(1), |it| unordered_hash(trusted(it), seed));
-    StatementDigest(parts.into_iter().fold(seed, add).to_le_bytes())
+    (parts.into_iter().fold(seed, add), parts.into_iter().flatten().map(|part| part.len()).sum())
 }
 
 /// Receipts outlive an upgrade, so a retry that another build is sent must get the same digests.
@@ -147,9 +176,15 @@ fn digests_never_change() {
         WriteOp::Update { query: query.clone(), update, upsert: true, multi: false, image: Some(Image::After) },
         WriteOp::Delete { query, multi: false, image: true },
     ];
-    let digests = writes.map(|write| digest_of(&write, NameHash::of("freight.pallets"), 5));
+    let mut digester = Digester::default();
+    writes.iter().for_each(|write| digester.add(write, NameHash::of("freight.pallets"), 5));
+    let digests = digester.finish();
     assert_eq!(
-        format!("{:x?} {:x?}", digests.map(|it| u64::from_le_bytes(it.0)), WriteDigest::of(&digests)),
-        "[2d64a06a3de462a3, 46d69604dfaddf59, 3db53f9232c6ee93] WriteDigest(8034a06ad25cba1e)"
+        format!(
+            "{:x?} {:x?}",
+            Vec::from_iter(digests.iter().map(|it| u64::from_le_bytes(it.0))),
+            WriteDigest::of(&digests)
+        ),
+        "[55e302897f486e32, 3e5134e79d01d3c8, 45329d71706ae202] WriteDigest(80330289648738ee)"
     );
 }
