@@ -281,7 +281,7 @@ def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
                 with fails(OUTCOME_UNKNOWN):
                     status(asker, identity)
             assert {status(asker, identity) for identity in (write, idle_write)} == {"committed"}
-            retries = [count(cluster, identity) for identity in (write, idle_write)]
+            retries = [count(cluster, write), count(cluster, idle_write, upsert=False)]
             assert [it.get("code", it.get("n")) for it in retries] == [TRANSACTION_TOO_OLD] * 2
             assert asker.shop.counts.find_one()["n"] == 1
         refusal = waybill("backup", "--uri", new.uri, "--follow", "--out", tmp_path, succeeds=False)
