@@ -10,7 +10,7 @@ from harness import eventually, shard, status
 from raw import Connection
 from test_archive import archived, following, restore, stretches
 from test_lost_group_restore import commit_alone, repair, status_or_unknown
-from test_restored_outcomes import bill, new_id, running
+from test_restored_outcomes import assert_only_they_are_refused, bill, new_id, running
 from test_runbooks import laid_out, losing
 from tools import relay, wait_for, waybill
 
@@ -59,6 +59,20 @@ def test_segments_read_no_old_outcome_again_after_a_restart_an_election_or_a_res
         restore(new.uri, archive, moment)
         assert {status(restored, identity) for identity in committed + writes[::50]} == {"committed"}
         assert status(restored, new_id(1, writes[0]["sessionId"])) == "aborted"
+
+
+def test_an_id_that_was_called_aborted_cannot_commit_after_a_restore_to_a_later_time(tmp_path):
+    archive, session = tmp_path / "archive", new_id()["sessionId"]
+    aborted = [new_id(), new_id(5, session), new_id(6, session)]
+    with running() as (old, client), running() as (new, restored):
+        client.shop.create_collection("invoices")
+        assert status(client, aborted[0]) == "aborted"
+        with following(old.uri, archive):
+            for identity in aborted[1:]:
+                assert status(client, identity) == "aborted"
+                moment = archived(client, archive)
+        restore(new.uri, archive, moment)
+        assert_only_they_are_refused(new, restored, aborted)
 
 
 def test_segments_go_on_while_a_base_lists_all_outcomes_and_pruning_keeps_that_listing(tmp_path):

@@ -95,6 +95,29 @@ def test_a_number_that_a_backup_had_reached_does_not_run_again(tmp_path):
         assert client.shop.invoices.find_one()["cents"] == 400
 
 
+def assert_only_they_are_refused(cluster, client, aborted):
+    assert status(client, bill(cluster, new_id(1, aborted[-1]["sessionId"]), "never asked about")) == "committed"
+    for identity in aborted:
+        reply = send(cluster, identity, "shop", {"insert": "invoices", "documents": [{}], "startTransaction": True})
+        assert (reply.get("codeName"), status(client, identity)) == ("TransactionTooOld", "aborted")
+
+
+def test_an_id_that_was_called_aborted_cannot_commit_after_two_restores(tmp_path):
+    session = new_id()["sessionId"]
+    aborted = [new_id(number, session) for number in (5, 6)]
+    with running() as (old, client):
+        client.shop.create_collection("invoices")
+        assert status(client, aborted[0]) == "aborted"
+        waybill("backup", "--uri", old.uri, "--out", tmp_path / "0")
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", tmp_path / "0")
+        assert status(client, aborted[1]) == "aborted"
+        waybill("backup", "--uri", new.uri, "--out", tmp_path / "1")
+    with running() as (newest, client):
+        waybill("restore", "--uri", newest.uri, "--from", tmp_path / "1")
+        assert_only_they_are_refused(newest, client, aborted)
+
+
 def test_a_restore_in_place_leaves_what_it_erases_unknown_here_and_in_later_backups(tmp_path):
     def write(cluster, identity):
         fields = {"lsid": identity["sessionId"], "txnNumber": identity["transactionNumber"]}

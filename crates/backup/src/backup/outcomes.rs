@@ -15,10 +15,14 @@ use super::snapshot::{at, cluster_id};
 use super::standby::list_journaled;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, UNKNOWN_FIELD, code_of, documents};
+use crate::definition::without;
+use crate::hex;
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 /// The numbers of a block that were retryable writes'.
 const WRITTEN: &str = "written";
+/// Its numbers have not committed, and never may.
+pub(super) const FENCED: &str = "fenced";
 const ERASED_BY: &str = "erasedBy";
 /// The `_id` of the marker which says that a backup's outcomes are incomplete.
 const INCOMPLETE: &str = "unknown";
@@ -85,8 +89,9 @@ impl Outcomes<'_> {
 
     /// Comes before a lost group's documents are put back. They hold the effects of writes that the cluster may have no record of.
     pub(super) fn bar_repeats(self, client: &mut Client) -> Result<()> {
-        let has_blocks = |outcome: RawDocumentBuf| Ok(outcome.get("blocks")?.is_some().then_some(outcome));
-        self.send_each(client, &rawdoc! {"lost": true}, has_blocks)
+        let has_commits =
+            |it: RawDocumentBuf| Ok((it.get("blocks")?.is_some() && it.get(FENCED)?.is_none()).then_some(it));
+        self.send_each(client, &rawdoc! {"lost": true}, has_commits)
     }
 
     /// Makes the outcome unknown of the commits from before a loss that putting its documents back may not make whole: those
@@ -196,7 +201,7 @@ pub(super) fn list_certain(client: &mut Client, file: &mut FileWriter) -> Result
     list(client, &rawdoc! {"listOutcomes": 1}, None, |page| file.extend(page))
 }
 
-/// Writes all else that may have committed by that time.
+/// Writes all else that may have committed by that time, and the IDs that had been called aborted.
 pub(super) fn list_possible(
     client: &mut Client,
     time: Timestamp,
@@ -204,7 +209,21 @@ pub(super) fn list_possible(
     file: &mut FileWriter,
 ) -> Result<()> {
     list(client, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, sequel, |page| file.extend(page))?;
-    list_journaled(client, time, |outcome| file.extend(&[outcome]))
+    list_journaled(client, time, |outcome| file.extend(&[outcome]))?;
+    list_fences(client, |page| page.iter().try_for_each(|it| file.extend(&[&named_by_bits(it)?]))).map(drop)
+}
+
+/// Passes on each page of the cluster's fences. False until its upgrade from format 32 is finalised, since it tells of no new ones before.
+pub(super) fn list_fences(client: &mut Client, visit: impl FnMut(&[&RawDocument]) -> Result<()>) -> Result<bool> {
+    list_only(client, ("fences", None), None, visit)
+}
+
+/// A document of fences, under an `_id` at which it cannot replace a later state of itself, or another cluster's.
+pub(super) fn named_by_bits(fences: &RawDocument) -> Result<RawDocumentBuf> {
+    let bits = fences.get_array("blocks")?.get_document(0)?.get_binary("bits")?.bytes;
+    let mut named = rawdoc! {"_id": format!("{}-{}", fences.get_str("_id")?, hex(bits))};
+    without(fences, "_id").iter().flatten().for_each(|(name, value)| named.append(name, value));
+    Ok(named)
 }
 
 /// As `list`, with the command's option `only`. False if the cluster's upgrade from format 32 has not come far enough.

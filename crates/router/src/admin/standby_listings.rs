@@ -1,4 +1,4 @@
-//! The outcomes that no other listing has: a source's fences, for its standby, and a standby's journals, for its backup.
+//! The outcomes that no other listing has: a cluster's fences, for its backups and its standby, and a standby's journals, for its backup.
 
 use bson::{RawArrayBuf, RawBinaryRef, cstr, rawdoc};
 use bytes::Bytes;

@@ -9,7 +9,7 @@
 //! The catalog keeps the documents of those listings as they are. Each `_id` says what it is, and ends in a digest:
 //!
 //! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
-//!   If it is `fenced`, they have not committed: a standby's source had promised that they never would.
+//!   If it is `fenced`, they have not committed: the cluster that listed them had promised that they never would.
 //!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.

@@ -13,6 +13,7 @@ use waybill_client::Deployment;
 
 use super::chunks::{Chunk, ChunkWriter};
 use super::layout::{Archive, Bookmarks, Harm};
+use crate::backup::outcomes::{list_fences, named_by_bits};
 use crate::backup::snapshot::at;
 use crate::client::{ADMIN, Client, Courier, documents};
 use crate::definition::count_in;
@@ -91,6 +92,9 @@ impl LedgerReader {
                 for (name, writer) in &writers {
                     let records = documents(reply, name)?;
                     writer.lock().extend(&records)?;
+                    if *name == "documents" {
+                        store_fences(&mut writer.lock(), &documents(reply, "fences").unwrap_or_default())?;
+                    }
                 }
                 let relisting = reply.get_binary("relisting").map(|it| (group.to_string(), HEXLOWER.encode(it.bytes)));
                 relistings.lock().extend(relisting);
@@ -123,6 +127,20 @@ impl LedgerReader {
         listing.is_understated |= outline.harm.is_unrepaired;
         Ok(listing)
     }
+}
+
+impl Listing {
+    /// Ends a whole listing, since the catalog tells only of the fences that change after its bookmark.
+    pub(super) fn with_all_fences(mut self, client: &mut Client, archive: &Archive, number: u64) -> Result<Self> {
+        let mut chunks = ChunkWriter::new(archive, number);
+        list_fences(client, |page| store_fences(&mut chunks, page))?;
+        self.documents.extend(chunks.finish()?);
+        Ok(self)
+    }
+}
+
+fn store_fences(chunks: &mut ChunkWriter, fences: &[&RawDocument]) -> Result<()> {
+    fences.iter().try_for_each(|it| chunks.extend(&[&named_by_bits(it)?]))
 }
 
 /// Passes on each reply. Gives the next bookmark, or nothing if the group has been removed.

@@ -95,8 +95,10 @@ impl Lister {
             based.and_then(|it| it.ledgers.as_ref()).filter(|it| !it.is_understated && !outline.harm.exceeds(it.harm));
         let continued = earlier.map(|earlier| self.continue_from(earlier, based, number, &outline, wants_base));
         let (listing, lists_afresh) = match continued {
-            Some(Err(error)) if code_of(&error) == Some(HISTORY_LOST) => self.wait_for_whole(number, &outline)?,
-            None => self.wait_for_whole(number, &outline)?,
+            Some(Err(error)) if code_of(&error) == Some(HISTORY_LOST) => {
+                self.wait_for_whole(client, number, &outline)?
+            }
+            None => self.wait_for_whole(client, number, &outline)?,
             Some(continued) => continued?,
         };
         if lists_afresh {
@@ -155,11 +157,11 @@ impl Lister {
         Ok((self.reader.read_on(&self.archive, number, outline, None, so_far)?, is_whole))
     }
 
-    fn wait_for_whole(&mut self, number: u64, outline: &Outline) -> Result<(Listing, bool)> {
+    fn wait_for_whole(&mut self, client: &mut Client, number: u64, outline: &Outline) -> Result<(Listing, bool)> {
         // One that is under way may have read what has since been lost.
         self.relisting = None;
         let whole = self.reader.read_on(&self.archive, number, outline, None, Listing::default());
-        Ok((whole.map_err(without_code)?, true))
+        Ok((whole.map_err(without_code)?.with_all_fences(client, &self.archive, number)?, true))
     }
 
     /// Gives the whole listing that was under way, if it has ended. With none under way, it begins one if that `is_wanted`.
@@ -196,10 +198,11 @@ impl Lister {
 fn list_whole(deployment: Deployment, archive: &Archive, number: u64, based: Option<Ledgers>) -> Result<Listing> {
     let (mut client, reader) = (Client::new(&deployment, 0)?, LedgerReader::new(deployment));
     let mut list_from = |first| {
-        (0..2).try_fold(first, |so_far, _| {
+        let whole = (0..2).try_fold(first, |so_far, _| {
             let outline = Outline::fetch(&mut client, None)?.context(UNFINALISED)?;
             reader.read_on(archive, number, &outline, None, so_far)
-        })
+        });
+        whole?.with_all_fences(&mut client, archive, number)
     };
     let Some(Ledgers { packed, relistings, .. }) = based else { return list_from(Listing::default()) };
     let copied = share(&packed, COPYING_THREADS, |_| Ok(()), |(), chunk, _| chunk.copy(archive, number));

@@ -24,6 +24,7 @@ use super::layout::{Archive, Segment};
 use super::moment::RestorePoint;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions, hash_of};
 use crate::backup::file_writer::FileWriter;
+use crate::backup::outcomes::FENCED;
 use crate::backup::snapshot::list_outcomes;
 use crate::client::{Client, documents};
 use crate::definition::without;
@@ -167,8 +168,8 @@ fn write_piece(piece: &Partition, time: Timestamp, file: &mut FileWriter) -> Res
     merged.write(&whole, &absent, |outcome| file.extend(&[outcome]))?;
     for outcome in listing.values() {
         let blocks = documents(outcome, "blocks").unwrap_or_default();
-        // What a restore brought, and a loss watermark, say nothing of this cluster's events.
-        if ["backup", "erasedBy", "lost"].iter().any(|name| field(outcome, name).is_some()) {
+        // What a restore brought, a loss watermark and a fence say nothing of this cluster's events.
+        if ["backup", "erasedBy", "lost", FENCED].iter().any(|name| field(outcome, name).is_some()) {
             file.extend(&[outcome])?;
             continue;
         }

@@ -16,7 +16,7 @@ use waybill_document::{Code, Digest};
 use super::follow::SourceLeft;
 use super::indexes::{finish_build, has_index};
 use super::install::drop_parts;
-use super::outcomes::{Blocks, list_fences, store_listed};
+use super::outcomes::{Blocks, store_listed};
 use super::reader::{NOT_FINALISED, pick_dated_time};
 use super::records::{
     Bookmarks, CHECKPOINT, COPY, Checkpoint, CopiedView, CopyUnderWay, Damage, Followed, Position, Source, of_copy,
@@ -26,7 +26,7 @@ use super::target::{Changes, Standby, Status, count_damage, list_records};
 use super::users::{apply_users, recognise_users};
 use crate::backup::archive::{CATALOG, Outline, id_of};
 use crate::backup::loading::AS_STORED;
-use crate::backup::outcomes::{list, list_only};
+use crate::backup::outcomes::{list, list_fences, list_only};
 use crate::backup::restore::{Holdings, Part, check_digest, digest_part};
 use crate::backup::snapshot::{Listed, Listing, at, check_open, holding, wall_clock};
 use crate::client::{ADMIN, Batch, Client, HISTORY_LOST, code_of, documents, history_of_token};

@@ -289,11 +289,6 @@ pub(in crate::backup) fn list_journaled(
     blocks.documents(&format!("{:x}{:08x}", time.time, time.increment)).try_for_each(|it| visit(&it))
 }
 
-/// Passes on each page of the source's fences. False until its upgrade from format 32 is finalised, since it tells of no new ones before.
-pub(super) fn list_fences(client: &mut Client, visit: impl FnMut(&[&RawDocument]) -> Result<()>) -> Result<bool> {
-    list_only(client, ("fences", None), None, visit)
-}
-
 /// As errors give it, and as `markErasedOutcomes` takes it.
 pub(super) fn backup_name(copy: &str) -> String {
     format!("a standby's copy {copy}")

@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use waybill_client::Deployment;
 
 use super::events::Event;
-use super::outcomes::{Blocks, list_fences};
+use super::outcomes::Blocks;
 use super::records::{Bookmarks, Position};
 use crate::backup::archive::{CATALOG, Outline, follow_outcomes};
+use crate::backup::outcomes::list_fences;
 use crate::backup::snapshot::{Listed, Listing, at, pick_time};
 use crate::client::{ADMIN, Client, Courier, documents};
 use crate::feed::{Feed, FeedList};
