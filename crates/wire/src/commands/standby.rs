@@ -13,23 +13,32 @@ use crate::call::{Call, writable};
 
 const ROOTS_ALONE: [Action; 2] = [Action::Restore, Action::Test];
 
+/// What `define` needs to know first, unless the command is a follower's or a transaction's. It is not part of that, since the audit log
+/// takes a command that has waited for one that has begun.
+pub(crate) async fn mode_before(call: &Call<'_>, operation: &mut Operation) -> Result<Option<ClusterMode>> {
+    if call.options.follower.is_some() || call.options.in_transaction {
+        return Ok(None);
+    }
+    operation.admin().current_mode().await.map(Some)
+}
+
 /// Runs a command that changes `Changes::Definitions`, for whoever has sent it. The catalog's group refuses each of its writes, unless the
 /// mode admits that writer.
 pub(crate) async fn define(
     handler: for<'a> fn(&'a mut Call<'_>, &'a mut Operation) -> LocalBoxFuture<'a, Result<()>>,
     call: &mut Call<'_>,
     operation: &mut Operation,
+    mode_before: Option<ClusterMode>,
 ) -> Result<()> {
     if let Some(follower) = call.options.follower {
         call.require(|user| user.may_on_cluster(Action::Restore))?;
         operation.admin().write_as(Writer::Follower(follower));
         return handler(call, operation).await;
     }
-    if call.options.in_transaction {
+    let Some(mode) = mode_before else {
         operation.admin().write_as(Writer::Client);
         return handler(call, operation).await;
-    }
-    let mode = operation.admin().current_mode().await?;
+    };
     // This is how a cluster that has handed over is emptied, to follow its successor. An application's drop must go to that one.
     if call.name == "dropDatabase"
         && mode.kind == ModeKind::Stopped
@@ -58,7 +67,8 @@ pub(crate) async fn define(
 
 /// `{standbyStatus: 1}` gives the cluster's `state`: `copying`, `following`, `promoting` or `promoted`; `stopped` if it has handed over to
 /// its standby; or `none`. A standby adds `lagSeconds`, and with a copy its `consistentTime` and `consistentDate`. A stopped source that has
-/// begun to be emptied adds `emptiedAfter`, and a writable cluster its `routers`. With `damage`, it also counts the groups that have been lost or vouched for.
+/// begun to be emptied adds `emptiedAfter`, and a writable cluster its `routers`. With `damage`, it also counts the groups that have been
+/// lost or vouched for.
 pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let counts_damage = call.arguments.flag("damage")?;
     call.finish_arguments()?;
