@@ -20,7 +20,7 @@ The first three were given an hour, and ended after 35 to 45 minutes. The kinds 
 | Restores and rights | A rolling upgrade under load and faults. 224 reads of views at a past time. 28 kinds of ordered transaction. Every file of an archive, damaged in three ways | 7, of which 3 were made by the fixes |
 | Shard keys | 276 switches under 33,000 writes and 31 faults. 360 batches under spanning indexes | 7, of which 2 were made by the fixes |
 | The standby | 23,447 operations under 55 faults. 17 kinds of command raced with a switch. 49 fenced IDs | 6, of which at least 1 was made by the fixes |
-RETRIES
+| Retries and drivers | 220,000 calls of four drivers through 3 pauses, 7 cuts, 3 rolling restarts and an upgrade. 56 retries sent by hand across moves, elections and a restore. 62 lost replies | 4, of which 2 were made by the fixes |
 
 **Every family of fixes was broken by its first check, within half an hour.** The second fixes have had their scripts and tests, and no check of their own.
 
@@ -44,6 +44,7 @@ The others were not tried: a real 462 for a commit, a `getMore` or a stream; fro
 - A damaged header of an archive, or its spare, is never written again.
 - `import` stores a legacy `{$regex, $options}` as a document, and leaves `+1.200` as text under `--decimal-mark comma`.
 - A source that outruns its standby is stopped while that is far behind. Under a storm of changes to definitions, switches took 29 and 46 s.
+- By reading: Go's changed retry runs twice if it straddles `finalize`; `$currentOp`'s ID with another existing user gets `aborted`; and automatic encryption may change a retry's digest.
 - A stream's resuming `aggregate` waits at the gate, so a long overload may end it.
 
 ## Tests that were changed
@@ -54,6 +55,12 @@ The others were not tried: a real 462 for a commit, a `getMore` or a stream; fro
 | `vouched_group_sweeps_a_document_whose_former_key_has_moved` | Weaker, and rightly: serving that document could undo a deletion. No code was changed |
 | `packs.rs` and `kept_ranges.rs`, once format 31's gates were open | Weaker. The first now packs loose rows again, and the second vouches for the member that lacks the range |
 | `test_archived_outcomes.py` | Stricter on bases. Nothing now covers pruning the packs that 0.5.0's bases share |
+| `frontend.rs`, on a router that gives up | Inverted by design. Nothing there checks that PyMongo, Go or Java get a closed connection from one that is not giving up |
+| `test_grey_failures.py` | Weaker: its count of routers passed on a passing absence, and so missed a cut-off router that drew its clients back |
+| `test_refusals.py`, and the tests of `let` | As strict. But `Client::write_all` declares dummy digests, so most tests of the router cannot see a mismatch |
+| `test_cut_off_streams.py` | A tighter deadline. It no longer tests the label after 30 s with every router cut off |
+| The standby's tests | None is weaker |
+| Three tests of 0.5.0's recipe for changing a key | Deleted, with no check |
 | `stays_committed`, `numbers.go` and `check_flood.go` | Their excuses are deleted. The flood has not been run since |
 
 Still loosened: the crowds in `backlogs.rs`, and the brief's three drills, which do not judge the other traffic's p99. The three failures that were never traced are still not.

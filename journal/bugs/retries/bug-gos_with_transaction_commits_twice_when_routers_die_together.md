@@ -22,6 +22,10 @@ An application that gets `UnknownTransactionCommitResult`, reads its data to lea
 Nor could it make the call right, only fail it: it cannot answer the rerun's statements with the first run's results, and an error for work that has committed invites another run.
 It would also need the commit time of every session's last number at each first statement, where the ledger keeps one bit. So we know of no defence that leaves sound programs alone.
 
+**The independent check of retries, 2027-01-10, found that overstated.** A read in the session advances its time, so the program above would pass. The only sound programs that the third defence refuses go on in the same session
+after an unknown commit, without reading in it. They would get an error with nothing run, which is the trade that Go's bulk write has been given. It could be kept to Go 2.3 and later, and costs a stored commit time for each session.
+**So this defence is still to be tried.**
+
 **Versions,** by reading `checkOut` in `x/mongo/driver/topology/pool.go`. The label is in 2.3.0, 2.4.1 and 2.11.0. It is not in 1.17.4, 1.17.10, 2.0.0 or 2.2.3.
 
 **The safe way.** When the function runs again, first ask `transactionStatus` of its last run, and do nothing if that committed. [The example](../../../examples/go/move_pallet.go) does so.

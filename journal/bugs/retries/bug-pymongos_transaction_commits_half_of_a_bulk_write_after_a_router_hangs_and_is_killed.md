@@ -17,6 +17,7 @@
 3. *It cannot make the driver notice.* The driver never compares the counts in a reply with its list of writes.
 
 A router can only make it rarer, by [giving the driver no cause of its own](../../decisions/leaving-drivers-their-pools.md).
+The independent check of retries, 2027-01-10, found that this argument holds. It added that a listening socket which outlives the router should make the script's case rarer, though not that of a machine's death.
 
 **Versions,** by that experiment:
 
