@@ -157,7 +157,8 @@ def test_the_slow_log_says_who_ran_what_and_how(cluster, client, pallets):
 
     before = pages_read_again(cluster)
     lines = eventually(logged, "it is logged")
-    assert sum(line["documents_examined"] != 1000 for line in lines) <= pages_read_again(cluster) - before, lines
+    inexact = [line for line in lines if line["documents_examined"] != 1000]
+    assert len(inexact) <= pages_read_again(cluster) - before, json.dumps(inexact)
     line = min(lines, key=lambda line: line["documents_examined"])
     wanted = {"plan": "COLLSCAN", "documents_examined": 1000, "groups": 3, "user": "admin@admin", "client": "127.0.0.1"}
     assert (wanted | {"application": "reports"}).items() <= line.items() and "hush" not in str(line), line

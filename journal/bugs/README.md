@@ -169,6 +169,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A promotion just as a `$out` began left a temporary collection](backups/bug-promotion_leaves_a_temporary_collection.md) | 2027-01-10 | fixed |
 | [A restored number runs again, for a user whom format 20 had dropped](backups/bug-dropped_users_restored_number_runs_again.md) | 2027-01-10 | fixed |
 | [A stopped source never answered a write without the shard key](backups/bug-stopped_source_never_answers_a_write_without_the_shard_key.md) | 2027-01-10 | fixed |
+| [A transaction that was called aborted committed after a restore](backups/bug-aborted_transaction_commits_after_a_backup_is_restored.md) | 2027-01-10 | fixed |
 | [An export without a role left out shard keys](backups/bug-export_leaves_out_shard_keys.md) | 2027-01-10 | fixed |
 | [An import doubled a key that its target guards](backups/bug-import_doubles_a_key_that_its_target_guards.md) | 2027-01-10 | fixed |
 | [An import ignored an offset of whole hours](backups/bug-import_ignores_an_offset_of_whole_hours.md) | 2027-01-10 | fixed |
@@ -296,6 +297,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A partial index of 0.3.0 missed places after the upgrade](indexes/bug-partial_index_of_the_last_release_misses_places_after_the_upgrade.md) | 2027-01-10 | fixed |
 | [A text index of 0.3.0 went on missing words](indexes/bug-text_index_of_an_earlier_release_misses_words.md) | 2027-01-10 | fixed |
 | [A transaction's batch blames the wrong duplicate](indexes/bug-transactions_batch_blames_the_wrong_duplicate.md) | 2027-01-10 | fixed |
+| [An `updateMany` meets a false duplicate under a collated or multikey index](indexes/bug-update_many_meets_a_false_duplicate_under_a_collated_or_multikey_index.md) | 2027-01-10 | fixed |
 | [An `updateMany` that closes a gap meets a false duplicate](indexes/bug-update_many_that_closes_a_gap_meets_a_false_duplicate.md) | 2027-01-10 | fixed |
 
 ## Limits
@@ -539,7 +541,9 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [`node --check` passed settings that no node starts with](operations/bug-node_check_passes_settings_that_no_node_starts_with.md) | 2027-01-09 | fixed |
 | [`node --check` took a log for the node's mark](operations/bug-check_takes_a_log_for_the_mark.md) | 2027-01-09 | fixed |
 | [A cluster that was wholly down paged nobody](operations/bug-cluster_that_is_wholly_down_pages_nobody.md) | 2027-01-10 | fixed |
+| [A cut-off router draws its clients back and fails their writes (open)](operations/bug-cut_off_router_draws_its_clients_back_and_fails_their_writes.md) | 2027-01-10 | open |
 | [A refused unique index raised no alert](operations/bug-refused_unique_index_raises_no_alert.md) | 2027-01-10 | fixed |
+| [A restart soon after the other router's cut failed writes](operations/bug-rolling_restart_soon_after_a_routers_cut_fails_writes.md) | 2027-01-10 | fixed |
 | [A rolling restart ended Go's stream](operations/bug-rolling_restart_ends_gos_stream.md) | 2027-01-10 | fixed |
 | [A rolling restart soon after a router's pause failed commands](operations/bug-rolling_restart_soon_after_a_routers_pause_fails_commands.md) | 2027-01-10 | fixed |
 | [A short outage ended Go's stream while it handled a batch](operations/bug-short_outage_ends_gos_stream_while_it_handles_a_batch.md) | 2027-01-10 | fixed |
@@ -781,6 +785,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Go showed `NoWritesPerformed` for an update that was applied](retries/bug-go_shows_no_writes_performed_for_an_update_that_was_applied.md) | 2027-01-10 | fixed |
 | [Go's `WithTransaction` commits twice when routers die together](retries/bug-gos_with_transaction_commits_twice_when_routers_die_together.md) | 2027-01-10 | open |
 | [Go's bulk write inserted a document twice after a router was killed](retries/bug-gos_bulk_write_inserts_a_document_twice_after_a_router_is_killed.md) | 2027-01-10 | fixed |
+| [Java's bulk write that began like the last was acknowledged without its first write](retries/bug-javas_bulk_write_that_begins_like_the_last_is_acknowledged_without_its_first_write.md) | 2027-01-10 | fixed |
 | [Java's bulk write was acknowledged and lost after a short outage](retries/bug-java_bulk_write_is_acknowledged_and_lost_after_a_short_outage.md) | 2027-01-10 | fixed |
 | [Node's batch without a number was applied twice](retries/bug-nodes_batch_without_a_number_is_applied_twice_after_a_restart_and_a_crash.md) | 2027-01-10 | fixed |
 | [Node's bulk write applied a batch twice in an orderly restart](retries/bug-nodes_bulk_write_applies_a_batch_twice_in_its_routers_orderly_restart.md) | 2027-01-10 | fixed |
@@ -924,13 +929,18 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Upserts of `ada` and `ADA` both inserted](sharding/bug-upserts_of_one_collated_id_race.md) | 2027-01-09 | fixed |
 | [A copy for a new shard key gives exact indexes the collection's collation](sharding/bug-copy_for_a_new_shard_key_gives_exact_indexes_the_collections_collation.md) | 2027-01-10 | fixed |
 | [A group that is receiving a range is called jumbo](sharding/bug-group_that_is_receiving_a_range_is_called_jumbo.md) | 2027-01-10 | fixed |
+| [A late rename loses writes after a switch was given up](sharding/bug-late_rename_loses_writes_after_a_switch_was_given_up.md) | 2027-01-10 | fixed |
 | [A restored refined key lets upserts race](sharding/bug-restored_refined_key_lets_upserts_race.md) | 2027-01-10 | fixed |
 | [A transaction that gives a document a new shard key fails throughout a move](sharding/bug-transaction_with_a_new_shard_key_fails_throughout_a_move.md) | 2027-01-10 | fixed |
+| [A validator that freezes a second collection makes it read-only for good](sharding/bug-validator_that_freezes_a_second_collection_makes_it_read_only_for_good.md) | 2027-01-10 | fixed |
 | [Adding a group waits for ever beside one large customer](sharding/bug-add_group_waits_for_ever_beside_one_large_customer.md) | 2027-01-10 | fixed |
 | [An archive doubts the last writes of a removed group](sharding/bug-archive_doubts_the_last_writes_of_a_removed_group.md) | 2027-01-10 | fixed |
+| [Changing a shard key brings back a dropped TTL index](sharding/bug-changing_a_shard_key_brings_back_a_dropped_ttl_index.md) | 2027-01-10 | fixed |
 | [Changing a shard key brings deleted documents back](sharding/bug-changing_a_shard_key_brings_deleted_documents_back.md) | 2027-01-10 | fixed |
 | [Changing a shard key loses writes that bypass validation](sharding/bug-changing_a_shard_key_loses_writes_that_bypass_validation.md) | 2027-01-10 | fixed |
+| [Repeating a write that the switch refused applies it twice](sharding/bug-repeating_a_write_that_the_switch_refused_applies_it_twice.md) | 2027-01-10 | fixed |
 | [Sharding a new collection went through every live session](sharding/bug-sharding_a_new_collection_lists_every_session.md) | 2027-01-10 | fixed |
+| [The switch of a shard key refuses a faithful copy](sharding/bug-switch_of_a_shard_key_refuses_a_faithful_copy.md) | 2027-01-10 | fixed |
 | [`$merge` after a refinement inserts twins](sharding/bug-merge_after_a_refinement_inserts_twins.md) | 2027-01-10 | fixed |
 | [`$merge` on an idle router matches by a dropped index](sharding/bug-merge_on_an_idle_router_matches_by_a_dropped_index.md) | 2027-01-10 | fixed |
 
@@ -941,32 +951,41 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A backup of a standby let its latest writes apply twice](standby/bug-backup_of_a_standby_lets_its_writes_apply_twice.md) | 2027-01-10 | fixed |
 | [A batch that a switch cut in two was refused as a whole](standby/bug-batch_half_applied_at_a_switch_is_refused_as_a_whole.md) | 2027-01-10 | fixed |
 | [A change stream on a standby left out changes](standby/bug-stream_on_a_standby_leaves_out_changes.md) | 2027-01-10 | fixed |
+| [A change that a switch refused had been made](standby/bug-change_that_a_switch_refuses_has_been_made.md) | 2027-01-10 | fixed |
 | [A dropped user stayed logged in on the standby](standby/bug-dropped_user_stays_logged_in_on_the_standby.md) | 2027-01-10 | fixed |
 | [A fast clock hid the standby's lag long after](standby/bug-a_fast_clock_hides_the_standbys_lag_long_after.md) | 2027-01-10 | fixed |
 | [A planned switch lost an acknowledged `$out`](standby/bug-planned_switch_loses_an_acknowledged_out.md) | 2027-01-10 | fixed |
 | [A planned switch lost an acknowledged drop of a database](standby/bug-planned_switch_loses_an_acknowledged_drop_of_a_database.md) | 2027-01-10 | fixed |
+| [A planned switch lost an acknowledged key zone](standby/bug-planned_switch_loses_an_acknowledged_key_zone.md) | 2027-01-10 | fixed |
 | [A planned switch made aborted transactions unknown for good](standby/bug-planned_switch_makes_aborted_transactions_unknown_for_good.md) | 2027-01-10 | fixed |
+| [A planned switch stopped the source for a whole index build](standby/bug-planned_switch_stops_the_source_for_a_whole_index_build.md) | 2027-01-10 | fixed |
 | [A planned switch to a full standby stopped both clusters](standby/bug-planned_switch_to_a_full_standby_stops_both_clusters.md) | 2027-01-10 | fixed |
 | [A promotion gave up on a healthy source that was far away](standby/bug-promotion_gives_up_on_a_healthy_source_that_is_far_away.md) | 2027-01-10 | fixed |
+| [A promotion left a source taking writes through a router that the follower was not given](standby/bug-promotion_leaves_a_source_with_an_unlisted_router_taking_writes.md) | 2027-01-10 | fixed |
 | [A promotion left a source with a silent group taking writes](standby/bug-promotion_leaves_a_source_with_a_silent_group_taking_writes.md) | 2027-01-10 | fixed |
 | [A promotion that waited for a vouching hid the standby's loss](standby/bug-promotion_that_waits_for_a_vouching_hides_the_standbys_loss.md) | 2027-01-10 | fixed |
+| [A promotion took a source that was full of connections for lost](standby/bug-promotion_takes_a_source_in_a_rush_of_connections_for_lost.md) | 2027-01-10 | fixed |
 | [A promotion while catching up kept a dropped user](standby/bug-promotion_while_catching_up_keeps_a_dropped_user.md) | 2027-01-10 | fixed |
 | [A restore on the source took the standby's key zones away](standby/bug-restore_on_the_source_takes_the_standbys_key_zones_away.md) | 2027-01-10 | fixed |
 | [A revoked right stayed on a standby that had the role](standby/bug-right_revoked_on_the_source_stays_on_a_standby_that_had_the_role.md) | 2027-01-10 | fixed |
 | [A standby and its promotion lacked an acknowledged index](standby/bug-standby_and_its_promotion_lack_an_acknowledged_index.md) | 2027-01-10 | fixed |
 | [A standby kept a collection without its source's options](standby/bug-standby_zone_range_makes_a_collection_without_its_options.md) | 2027-01-10 | fixed |
+| [A standby that was copied before the upgrade lets upserts race](standby/bug-standby_copied_before_the_upgrade_lets_upserts_race.md) | 2027-01-10 | fixed |
 | [A standby with a vouched catalog followed, but could never be promoted](standby/bug-standby_with_a_vouched_catalog_follows_but_can_never_be_promoted.md) | 2027-01-10 | fixed |
 | [A standby's copy dropped documents that shared a unique key](standby/bug-standby_copy_drops_documents_that_share_a_unique_key.md) | 2027-01-10 | fixed |
 | [A stopped source went on evicting without its standby](standby/bug-stopped_source_goes_on_evicting_without_its_standby.md) | 2027-01-10 | fixed |
 | [A transaction that was called aborted committed after a switch](standby/bug-aborted_transaction_commits_after_a_planned_switch.md) | 2027-01-10 | fixed |
 | [An @ in the source's address made a promotion leave it running](standby/bug-at_sign_in_the_sources_address_makes_a_promotion_leave_it_running.md) | 2027-01-10 | fixed |
 | [Hiding an index cost the standby a whole copy](standby/bug-hiding_an_index_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
+| [Making the source's `admin` again took the standby's own password](standby/bug-remaking_the_sources_admin_takes_the_standbys_own_password.md) | 2027-01-10 | fixed |
 | [One plain update of a small document cost a whole copy](standby/bug-one_plain_update_of_a_small_document_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
 | [Removing a standby's vouched group hid its loss](standby/bug-removing_a_standbys_vouched_group_hides_its_loss.md) | 2027-01-10 | fixed |
 | [Removing a vouched group let the follower overwrite the standby](standby/bug-removing_a_vouched_group_lets_the_follower_overwrite_the_standby.md) | 2027-01-10 | fixed |
+| [Repeating `promote` did not stop an old source that had come back](standby/bug-repeated_promotion_leaves_a_returned_source_taking_writes.md) | 2027-01-10 | fixed |
 | [Sharding by a field that was being updated cost a whole copy](standby/bug-sharding_under_updates_of_the_key_costs_the_standby_a_whole_copy.md) | 2027-01-10 | fixed |
 | [The follower opened a standby with a vouched catalog for writes](standby/bug-follower_opens_a_standby_with_a_vouched_catalog_for_writes.md) | 2027-01-10 | fixed |
 | [The standby's commands advised a wrong flag](standby/bug-standby_commands_advise_a_wrong_flag.md) | 2027-01-10 | fixed |
+| [`cluster status` called a stopped source healthy](standby/bug-cluster_status_calls_a_stopped_source_healthy.md) | 2027-01-10 | fixed |
 | [`clusterManager` could stop a cluster that had no standby, for good](standby/bug-cluster_manager_stops_a_cluster_without_a_standby_for_good.md) | 2027-01-10 | fixed |
 
 ## Storage

@@ -184,6 +184,7 @@ Checks and hunts, and the tools that they used.
 | [A check of the last changes to format 32](last-changes-of-format-32.md) | 2027-01-10 | record |
 | [A check of the routers' changes since 0.4.0](routers-after-format-32.md) | 2027-01-10 | record |
 | [Every promise, with full pools and format 32](promises-with-full-pools-and-format-32.md) | 2027-01-10 | record |
+| [The first checks of format 33](first-checks-of-format-33.md) | 2027-01-10 | record |
 
 ## Transactions
 

@@ -63,6 +63,7 @@ Each failed once at a load of over 60, and 35824320 shows the same weakness.
 
 `test_the_slow_log_says_who_ran_what_and_how` failed once in a whole run, at a load of 60 to 90: a count over three groups had not examined exactly 1,000 documents, and the failure did not say how many. **It is not explained.**
 We guess that one group was read again. The same count gave 1,000 in 150 tries on a quiet machine, and in 65 on two cores beside six busy loops. The test now prints the line.
+It failed again on the way to format 33, at a load of 130: two lines were inexact, though no page had been counted as read again. Pytest cut the printed list short, so the test now prints those lines as text. With random pauses of every process, 42 lines were all exact.
 
 `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` failed once, on a `quick` build at a load of about 50: its holder was aborted, as if its forty waiting writes had filled a pool of 100. It had passed twice on release builds.
 That is [the cost of never sending a plain write back](../decisions/plain-writes-keep-waiting.md), when a holder is slow. **It is not fixed.** The client's other connections were being served meanwhile, which should count as proof that its pool has room.

@@ -54,7 +54,7 @@ def finding():
                 return sum(job.result() or 0 for job in [pool.submit(task) for task in [produce, work] * EACH])
 
         rounds = [(taken_beside(db.notes), taken_beside(db.notes if os.environ.get("CONTROL") else db.jobs)) for _ in range(3)]
-    apart, beside = (sum(counts) // (3 * SECONDS) for counts in zip(*rounds))
+    apart, beside = (sum(counts) // (3 * SECONDS) for counts in zip(*rounds, strict=True))
     return beside * 1.7 < apart, f"workers took {beside} jobs a second while jobs were being added, and {apart} while other documents were"
 
 
