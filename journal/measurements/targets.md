@@ -70,5 +70,18 @@ Rows marked § are of [the release build of 652b414f](final-build-beside-03e0572
 | [Changing a key by a copy](../decisions/changing-a-key-by-a-copy.md) instead: writes are refused for | | 0.2 to 0.8 s; 20 to 56 s under overload |
 | `make demo` on a new machine | 6 min | not timed; its build took about 9 min beside other builds |
 | [`make test`](../decisions/the-length-of-make-test.md) | 25 min | about 35 |
-| Words in the manual; the README; ARCHITECTURE.md | 35,000; 900; 3,000 | 35,300; 700; 2,700 |
-| Open scripts of bugs, apart from limits | 5 | 5, one of which [loses a document after a vouching for an old disk](../bugs/lost-groups/bug-vouched_group_sweeps_a_document_whose_former_key_has_moved.md) |
+| Words in the manual; the README; ARCHITECTURE.md | 35,000; 900; 3,000 | 35,700; 780; 2,700 |
+
+## Bugs
+
+[The list](../../tests/bugs/list.txt) has each script, and [the review](../reviews/first-checks-of-format-33.md) what each check did.
+
+| | Fixed | Open |
+|---|--:|--:|
+| The 134 scripts that came with 0.5.0's review | 69 | 65 |
+| Of those, the 52 of lost data, wrong answers, security and drivers | 50 | 2, both in drivers |
+| The 38 that seven later checks found | 32 | 6 |
+
+75 scripts are open in all, for a target of 5. Three can lose or repeat a write, each through a driver's own bug when a router is killed. 29 are hangs, and the rest other broken promises.
+One is worse than in 0.5.0: [a cut-off router draws clients back](../bugs/operations/bug-cut_off_router_draws_its_clients_back_and_fails_their_writes.md).
+The last 23 fixes have had no check of their own. The gates of format 32, which are always open, have not all been deleted.
