@@ -70,9 +70,12 @@ impl Operations {
         Err(Error { cause, advice })
     }
 
-    /// It is a guess from the cached route, and a wrong one costs only time.
+    /// It is a guess from the cached route, and a wrong one costs only time. A view, or a collection whose route has yet to be read,
+    /// may be anywhere.
     fn groups_for(&self, database: &str, collection: &str, heading: Heading<'_>) -> Groups {
-        let Some(route) = self.routes().get(&[database, ".", collection].concat()) else { return Groups::new() };
+        let Some(route) = self.routes().get(&[database, ".", collection].concat()) else {
+            return self.directory().groups().into();
+        };
         let groups = match heading {
             Heading::Filter(filter) if filter.as_bytes().len() <= FILTER_BYTES_MAX => route.owners(filter).ok(),
             Heading::Insert(document) => route.owner(document).ok().map(|group| Groups::from_iter([group])),
