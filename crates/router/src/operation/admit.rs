@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use bson::{RawBsonRef, RawDocument};
 use rustc_hash::{FxBuildHasher, FxHasher};
 use waybill_catalog::Groups;
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, field, first_field, trusted};
 use waybill_protocol::{Change, GroupId, Request, TransactionId};
 
 use super::{Context, Mode, Operation, Operations};
@@ -109,12 +109,18 @@ pub(super) fn hotspot_of(group: GroupId, request: &Request) -> Option<Hotspot> {
         && target.query.filter.len() <= FILTER_BYTES_MAX
     {
         for (_, value) in trusted(&target.query.filter).iter().flatten() {
-            match value {
+            match value.as_document().and_then(|operators| field(operators, "$eq")).unwrap_or(value) {
                 RawBsonRef::Int32(number) => i64::from(number).hash(&mut hasher),
                 RawBsonRef::Int64(number) => number.hash(&mut hasher),
                 RawBsonRef::String(text) => text.hash(&mut hasher),
                 RawBsonRef::ObjectId(id) => id.hash(&mut hasher),
                 RawBsonRef::Binary(binary) => binary.bytes.hash(&mut hasher),
+                RawBsonRef::Double(number) => number.to_bits().hash(&mut hasher),
+                RawBsonRef::Decimal128(number) => number.bytes().hash(&mut hasher),
+                RawBsonRef::DateTime(date) => date.timestamp_millis().hash(&mut hasher),
+                RawBsonRef::Document(whole) if first_field(whole).is_some_and(|(name, _)| !name.starts_with('$')) => {
+                    whole.as_bytes().hash(&mut hasher)
+                }
                 _ => {}
             }
         }
