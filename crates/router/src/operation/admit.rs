@@ -10,7 +10,7 @@ use waybill_protocol::{Change, GroupId, Request, TransactionId};
 
 use super::{Context, Mode, Operation, Operations};
 use crate::error::{Advice, Error, Result};
-use crate::runtime::{Entrant, Hotspot, Place, Tenant};
+use crate::runtime::{Awaited, Entrant, Hotspot, Place, Rerun, Tenant};
 use crate::transaction::Start;
 
 /// A longer filter is not parsed before it has been admitted.
@@ -45,15 +45,18 @@ impl Operations {
             (Mode::Transaction { number, .. }, Some(session)) => Some(TransactionId { session, number }),
             _ => None,
         };
-        let rerun = match id.map(|id| self.start_of(id)) {
+        let (age, lost_over) = match id.map(|id| self.start_of(id)) {
             Some(Start::Repeated) => return Ok(None),
-            Some(Start::Rerun(rerun)) => Some(rerun),
-            Some(Start::Fresh) | None => None,
+            Some(Start::Rerun { age, lost_over }) => (Some(age), lost_over),
+            Some(Start::Fresh) | None => (None, None),
         };
+        let rerun = age.zip(lost_over).map(|(age, hotspot)| Rerun { age, hotspot });
         let Arrival { tenant, command, database, collection } = arrival;
         let kind = FxBuildHasher.hash_one((tenant, command, database, collection, id.is_some()));
-        let (entrant, limit) =
-            (Entrant { tenant, kind, begins_transaction: id.is_some(), rerun }, self.time_limit(context.time_limit));
+        let (entrant, limit) = (
+            Entrant { tenant, kind, begins_transaction: id.is_some(), age, rerun },
+            self.time_limit(context.time_limit),
+        );
         let entered =
             self.enter_gate(entrant, limit.clone(), || self.groups_for(database, collection, heading())).await;
         context.time_limit = limit.left();
@@ -92,6 +95,18 @@ impl Operation {
             Some(transaction) => transaction.place = transaction.place.take().or(place),
             None => self.place = place,
         }
+        self.note_awaited(Awaited::Work);
+    }
+
+    /// Comes before a request that it will wait for.
+    pub(super) fn note_asking(&self, group: GroupId) {
+        if self.transaction().is_some() {
+            self.note_awaited(if self.worker.is_troubled(group) { Awaited::Election } else { Awaited::Answer(group) });
+        }
+    }
+
+    pub(super) fn note_awaited(&self, awaited: Awaited) {
+        self.place().inspect(|place| place.note_awaited(awaited, self.worker.now().instant));
     }
 
     pub(super) fn place(&self) -> Option<&Place> {

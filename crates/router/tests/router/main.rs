@@ -48,6 +48,7 @@ mod modes;
 mod moves;
 mod numbers;
 mod one_round;
+mod open_bound;
 mod orders;
 mod outages;
 mod outcome_logs;

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use smallvec::SmallVec;
-use waybill_protocol::GroupId;
+use waybill_protocol::{GroupId, Instant};
+
+use super::bound::{Awaited, OpenPlace};
 
 /// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub struct Place {
     pub(super) first_group: OnceCell<GroupId>,
     /// It is among the ramp's spares, and counts until its holder has had word from a group.
     pub(super) spare: Option<Arc<Slot>>,
+    /// Only a transaction has one.
+    pub(super) open: Option<OpenPlace>,
 }
 
 /// One lane's part of a place.
@@ -55,10 +59,14 @@ impl Place {
         }
     }
 
-    /// Its holder is waiting for a lock or an election, and so loads nothing.
+    /// Its holder is waiting for a lock, an election or the bound, and so loads nothing.
     pub(crate) fn stand_aside(&self) {
         self.note_word();
         self.slots.iter().for_each(|slot| slot.give_back());
+    }
+
+    pub(crate) fn note_awaited(&self, awaited: Awaited, now: Instant) {
+        self.open.iter().for_each(|open| open.note(awaited, now));
     }
 
     pub(crate) fn end_in_commit(mut self) {
