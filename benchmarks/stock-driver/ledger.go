@@ -115,7 +115,7 @@ type knownPallet struct {
 // A yard holds this generator's pallets.
 type yard struct {
 	all  []*knownPallet
-	free [items]chan *knownPallet
+	free [itemsMax]chan *knownPallet
 }
 
 func newYard(pallets []Pallet) *yard {
