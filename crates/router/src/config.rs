@@ -98,8 +98,8 @@ pub struct OpenLimit {
     pub places: usize,
     /// There are so many places for each millisecond of the round trip to the groups, if that is more. With 0, their number is fixed.
     pub places_per_ms: usize,
-    /// The bound shrinks while they wait for more documents than this, for each hundred of them. That suits any number of routers. It is
-    /// off, at 0, because one idle client with many locks can then all but stop the rest. Turn it on if many routers share a few busy documents.
+    /// The bound shrinks while they wait for more documents than this, for each hundred of them. So it suits any number of routers.
+    /// With 0, it never does.
     pub blocked_percent: usize,
 }
 
@@ -124,7 +124,7 @@ impl From<&Config> for Tuning {
 
 impl Default for OpenLimit {
     fn default() -> Self {
-        Self { places: 128, places_per_ms: 24, blocked_percent: 0 }
+        Self { places: 128, places_per_ms: 24, blocked_percent: 30 }
     }
 }
 

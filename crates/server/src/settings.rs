@@ -40,7 +40,6 @@ pub struct Settings {
     pub transaction_lifetime_s: u64,
     pub open_transactions_max: usize,
     pub open_transactions_per_ms: usize,
-    /// See the router's `OpenLimit::blocked_percent` for what it gains, and why it is off.
     pub open_transactions_blocked_percent: usize,
     pub default_max_time_ms: u64,
     pub drain_s: u64,
@@ -187,7 +186,7 @@ client_buffers_mib   unfinished messages and unread replies of one router; stall
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
 open_transactions_max  new transactions wait while a router has this many under way; 0 for no bound [128]
 open_transactions_per_ms  or this many for each millisecond of its round trip to the groups, if that is more [24]
-open_transactions_blocked_percent  that bound shrinks while each hundred of them wait for more documents than this; 0 for never [0]
+open_transactions_blocked_percent  that bound shrinks while each hundred of them wait for more documents than this; 0 for never [30]
 default_max_time_ms  the maxTimeMS of a read that gives none, as setClusterParameter's defaultMaxTimeMS sets it; 0 for no limit [0]
 drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
 stale_roles_s        how long a router honours users' roles while the catalog serves only other routers [900]

@@ -269,13 +269,18 @@ impl Operation {
                 None => {
                     suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, true));
                     self.place().inspect(|place| place.stand_aside());
-                    self.note_awaited(match suspect {
+                    let awaited = match suspect {
                         _ if call.has_met_outage() => Awaited::Election,
                         Some((_, hotspot)) => Awaited::Lock(hotspot),
                         None => Awaited::Answer(group),
-                    });
+                    };
+                    self.note_awaited(awaited);
+                    let since = self.worker.now().instant;
                     let answer = rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out));
                     let answer = Box::new(answer.await);
+                    if let (Awaited::Lock(_), Ok(_), Some(place)) = (awaited, &answer.result, self.place()) {
+                        place.note_lock_granted(self.worker.now().instant - since);
+                    }
                     self.note_awaited(Awaited::Work);
                     answer
                 }

@@ -9,7 +9,7 @@ use bson::{RawBson, rawbson, rawdoc};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use waybill_protocol::TransactionId;
-use waybill_router::{Advice, Bottleneck, Config, Mode, OpenLimit, Result, Tuning};
+use waybill_router::{Advice, Batching, Bottleneck, Config, Mode, OpenLimit, Result, Tuning};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Pending};
@@ -69,6 +69,20 @@ fn open(cluster: &mut Cluster, sessions: Range<u32>, shelf_of: impl Fn(u32) -> S
 fn hold(cluster: &mut Cluster, shelves: impl Iterator<Item = Shelf>) {
     let shelves = Vec::from_iter(shelves);
     cluster.run(1, async move |client| visit(&client, TENANT, id(9), &shelves).await).unwrap();
+}
+
+/// As `hold`, in a router whose waits for locks have lately been long, as under a crowd. So it is patient with the next.
+fn hold_under_a_crowd(cluster: &mut Cluster, shelves: impl Iterator<Item = Shelf>) {
+    let earlier = Vec::from_iter((50..70).map(|number| shelf(1, number)));
+    cluster.run(1, async move |client| visit(&client, TENANT, id(49), &earlier).await).unwrap();
+    let waiters = open(cluster, 50..70, |number| shelf(1, number));
+    cluster.pass(400);
+    cluster.commit(1, id(49), None).unwrap();
+    for (session, waiter) in (50..).zip(waiters) {
+        cluster.finish(waiter).unwrap();
+        cluster.commit(0, id(session), None).unwrap();
+    }
+    hold(cluster, shelves);
 }
 
 /// The milliseconds that a transaction takes, in g2, which has no rival for its shelf.
@@ -137,7 +151,7 @@ fn transactions_that_wait_for_locks_keep_their_places_and_hold_up_no_plain_write
         [|it| rawbson!(it as i32), |it| rawbson!({ "sku": it as i32 }), |it| rawbson!(f64::from(it) + 0.5)];
     for name in names {
         let mut cluster = bounded(FIXED);
-        hold(&mut cluster, (100..200).map(|number| (0, name(number))));
+        hold_under_a_crowd(&mut cluster, (100..200).map(|number| (0, name(number))));
         let waiters = open(&mut cluster, 100..200, |number| (0, name(number)));
         cluster.pass(800);
         assert_eq!((parked(&cluster), in_line(&cluster)), (LONE_SHARE, 100 - LONE_SHARE));
@@ -155,7 +169,7 @@ fn transactions_that_wait_for_locks_keep_their_places_and_hold_up_no_plain_write
 #[test]
 fn the_bound_is_lifted_while_the_router_runs() {
     let mut cluster = bounded(FIXED);
-    hold(&mut cluster, (100..200).map(|number| shelf(0, number)));
+    hold_under_a_crowd(&mut cluster, (100..200).map(|number| shelf(0, number)));
     open(&mut cluster, 100..200, |number| shelf(0, number));
     cluster.pass(100);
     let router = cluster.worker(0).router().clone();
@@ -174,7 +188,7 @@ fn a_rerun_waits_for_a_place_too_and_then_goes_first() {
     });
     cluster.elect_with_turns_of(G2, 1_000_000);
     assert_eq!(cluster.commit(0, first, None).unwrap_err().advice, Advice::RerunTransaction);
-    hold(&mut cluster, (100..200).map(|number| shelf(0, number)));
+    hold_under_a_crowd(&mut cluster, (100..200).map(|number| shelf(0, number)));
     let waiters = open(&mut cluster, 100..200, |number| shelf(0, number));
     cluster.pass(100);
     let rerun = cluster.start(0, async move |client| commit(&client, TENANT, second, &[shelf(2, 10)]).await);
@@ -188,7 +202,7 @@ fn a_rerun_waits_for_a_place_too_and_then_goes_first() {
 #[test]
 fn one_busy_document_does_not_use_up_the_places() {
     let mut cluster = bounded(FIXED);
-    hold(&mut cluster, [shelf(0, 7)].into_iter());
+    hold_under_a_crowd(&mut cluster, [shelf(0, 7)].into_iter());
     open(&mut cluster, 100..400, |_| shelf(0, 7));
     cluster.pass(200);
     assert_eq!((parked(&cluster), in_line(&cluster)), (300, 0));
@@ -205,9 +219,22 @@ fn idle_clients_do_not_use_up_the_places() {
 }
 
 #[test]
+fn nor_does_one_that_holds_many_locks_which_others_want() {
+    let mut cluster = bounded(OpenLimit::default());
+    hold(&mut cluster, (200..500).map(|number| shelf(0, number)));
+    for step in 10..25 {
+        open(&mut cluster, 20 * step..20 * step + 20, |number| shelf(0, number));
+        cluster.pass(100);
+        let took = time_of_one(&mut cluster, TENANT, step);
+        assert!(took < 50, "{took} ms");
+    }
+    assert_eq!(parked(&cluster), 300);
+}
+
+#[test]
 fn a_group_that_is_down_does_not_use_up_the_places_and_nor_do_waits_for_locks_meanwhile() {
     let mut cluster = bounded(FIXED);
-    hold(&mut cluster, (400..464).map(|number| shelf(1, number)));
+    hold_under_a_crowd(&mut cluster, (400..464).map(|number| shelf(1, number)));
     cluster.lose_primary(G0);
     cluster.pass(1500);
     let stranded = open(&mut cluster, 100..400, |number| shelf(0, number));
@@ -223,6 +250,12 @@ fn a_group_that_is_down_does_not_use_up_the_places_and_nor_do_waits_for_locks_me
 #[test]
 fn nor_does_a_group_that_has_only_just_fallen_silent() {
     let mut cluster = bounded(FIXED);
+    // After a rush of reads, the gate's ramp holds none of these back.
+    let read = async |client: Client| {
+        let mut operation = client.admitted(TENANT, "find", rawdoc! { "site": 1 }).await.unwrap();
+        operation.find(STOCK, find(rawdoc! { "site": 1 }), Batching::default()).await.unwrap();
+    };
+    Vec::from_iter((0..2000).map(|_| cluster.start(0, read))).into_iter().for_each(|it| cluster.finish(it));
     cluster.lose_primary(G0);
     for step in 10..30 {
         open(&mut cluster, 20 * step..20 * step + 20, |number| shelf(0, number));
@@ -235,7 +268,7 @@ fn nor_does_a_group_that_has_only_just_fallen_silent() {
 #[test]
 fn one_tenant_does_not_use_up_the_places() {
     let mut cluster = bounded(FIXED);
-    hold(&mut cluster, (100..200).map(|number| shelf(0, number)));
+    hold_under_a_crowd(&mut cluster, (100..200).map(|number| shelf(0, number)));
     open(&mut cluster, 100..200, |number| shelf(0, number));
     cluster.pass(100);
     assert!(time_of_one(&mut cluster, TENANT + 1, 10) < 10);

@@ -21,16 +21,19 @@ use crate::runtime::{Tenant, lock};
 
 /// A transaction counts for this long after its last step.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// If all are blocked, a bound's worth more begin this often. That must be far slower than they usually end.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// A wait for a lock counts for so many times as long as those that have lately got theirs. A longer one is for a holder that has stalled.
+const USUAL_WAITS: u32 = 8;
+const LOCK_PATIENCE_MAX: Duration = Duration::from_secs(1);
+/// The usual wait goes one part in so many of the way to each new one.
+const SMOOTHING: u32 = 16;
 /// It is for a group that has fallen silent. While one is down it is for every wait, since any may be for a transaction that is stranded.
 const OUTAGE_PATIENCE: Duration = Duration::from_millis(50);
 /// One document's waiters have at most one part in so many of the places.
 const DOCUMENT_PARTS: usize = 8;
 /// A tenant has at most so many places for each that is free. One that is alone thus has four fifths.
 const HELD_PER_FREE: usize = 4;
-/// The round trip follows a change over about this long.
-const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(2);
+/// The round trip and the usual wait are those of about this long.
+const MEMORY: Duration = Duration::from_secs(2);
 /// One busy item may have this many documents, so waits for no more than that show no thrashing.
 const BLOCKED_DOCUMENTS_MIN: usize = 5;
 /// Thrashing cuts the bound to no less than this, and it takes about this long to halve or to double.
@@ -63,6 +66,7 @@ pub(super) struct OpenPlace {
 struct Places {
     limit: OpenLimit,
     round_trip: Duration,
+    usual_wait: Duration,
     /// The part of the bound that thrashing has left.
     kept: f64,
     reviewed_at: Instant,
@@ -91,6 +95,7 @@ impl Bound {
         Self(Arc::new(Mutex::new(Places {
             limit,
             round_trip: Duration::ZERO,
+            usual_wait: Duration::ZERO,
             kept: 1.0,
             reviewed_at: Instant::default(),
             last_number: 0,
@@ -135,8 +140,9 @@ impl Bound {
         let mut places = lock(&self.0);
         let (now, earlier) = (now.max(places.reviewed_at), places.reviewed_at);
         (places.limit, places.reviewed_at) = (limit, now);
+        let weight = (now - earlier).div_duration_f64(MEMORY).min(1.0);
+        places.usual_wait = places.usual_wait.mul_f64(1.0 - weight);
         if let Some(round_trip) = round_trip {
-            let weight = (now - earlier).div_duration_f64(ROUND_TRIP_MEMORY).min(1.0);
             places.round_trip = places.round_trip.mul_f64(1.0 - weight) + round_trip.mul_f64(weight);
         }
         places.follow_blocking(now - earlier);
@@ -144,7 +150,7 @@ impl Bound {
         let patience = |awaited| match awaited {
             _ if is_outage => OUTAGE_PATIENCE,
             Awaited::Answer(group) if links.is_silent(now, group) => OUTAGE_PATIENCE,
-            Awaited::Lock(_) => LOCK_PATIENCE,
+            Awaited::Lock(_) => (USUAL_WAITS * places.usual_wait).clamp(OUTAGE_PATIENCE, LOCK_PATIENCE_MAX),
             _ => PATIENCE,
         };
         let lapsed = places.holders.iter().filter(|(_, holder)| holder.since + patience(holder.awaited) <= now);
@@ -166,6 +172,11 @@ impl OpenPlace {
         let mut places = lock(&self.bound.0);
         places.uncount(self.number);
         places.count(self.number, Holder { tenant: self.tenant, awaited, since: now });
+    }
+
+    pub(super) fn note_lock_granted(&self, waited: Duration) {
+        let usual = &mut lock(&self.bound.0).usual_wait;
+        *usual = *usual - *usual / SMOOTHING + waited.min(LOCK_PATIENCE_MAX) / SMOOTHING;
     }
 
     /// For one that begins before its turn.

@@ -6,6 +6,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use waybill_protocol::{GroupId, Instant};
@@ -67,6 +68,10 @@ impl Place {
 
     pub(crate) fn note_awaited(&self, awaited: Awaited, now: Instant) {
         self.open.iter().for_each(|open| open.note(awaited, now));
+    }
+
+    pub(crate) fn note_lock_granted(&self, waited: Duration) {
+        self.open.iter().for_each(|open| open.note_lock_granted(waited));
     }
 
     pub(crate) fn end_in_commit(mut self) {
