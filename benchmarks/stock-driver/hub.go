@@ -84,5 +84,5 @@ func (l *hubLayout) addMix(m *mix) {
 }
 
 func (c *company) countAtHub(ctx context.Context) error {
-	return c.countStock(ctx, shelf{hub, rand.IntN(*items)})
+	return c.countStock(ctx, shelf{hub, rand.IntN(items)})
 }

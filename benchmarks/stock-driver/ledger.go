@@ -115,7 +115,7 @@ type knownPallet struct {
 // A yard holds this generator's pallets.
 type yard struct {
 	all  []*knownPallet
-	free [itemsMax]chan *knownPallet
+	free [items]chan *knownPallet
 }
 
 func newYard(pallets []Pallet) *yard {

@@ -6,7 +6,6 @@ import dataclasses
 import itertools
 import json
 import os
-import re
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -27,31 +26,16 @@ class Shape:
     groups: int
     routers: int = 2
     router_threads: int = 2
-    # Which process has only one core: `g0`'s primary, or the first router. With `hub`, the core is kept for `Rig.narrowing_the_hub`.
+    # Which process has only one core: `g0`'s primary, or the first router.
     narrow: str | None = None
     # The part of that core which is taken from it, so that it fills before the job or the machine does.
     stolen: float = 0
     round_trip_ms: float = 0
-    # The job's part of the cores.
-    job_share: float = 0.4
 
 
 class Rig:
-    def __init__(self, cluster: Cluster, job_cores: list[int], narrow_cores: list[int]):
-        self.cluster, self._job_cores, self._narrow_cores, self._runs = cluster, job_cores, narrow_cores, itertools.count()
-
-    @contextlib.contextmanager
-    def narrowing_the_hub(self) -> Iterator[Callable[[], None]]:
-        """Gives a `meanwhile` that moves a deciding thread to the narrow core: that of the group which the job calls its hub, or else `g0`'s."""
-        with contextlib.ExitStack() as stack:
-
-            def narrow() -> None:
-                named = re.search(r"The hub is in (\w+)", (self.cluster.scratch / "job.log").read_text())
-                pid = self.cluster.primary(named[1] if named else "g0").pid or 0
-                stack.callback(os.sched_setaffinity, pid, os.sched_getaffinity(pid))
-                os.sched_setaffinity(pid, self._narrow_cores)
-
-            yield narrow
+    def __init__(self, cluster: Cluster, job_cores: list[int]):
+        self.cluster, self._job_cores, self._runs = cluster, job_cores, itertools.count()
 
     def run(self, clients: int, *flags: str, meanwhile: Callable[[], None] = lambda: None) -> Report:
         """Runs the job once, in a new database, and requires a clean audit. `meanwhile` is called as its clock starts."""
@@ -82,18 +66,18 @@ def rigged(shape: Shape, options: argparse.Namespace) -> Iterator[Rig]:
         cluster = stack.enter_context(Cluster(PORT, shape.groups, shape.routers, settings))
         lines = stack.enter_context(network.delayed(cluster, shape.round_trip_ms)).line_pids if shape.round_trip_ms else []
         seating = cores.Seating()
-        of_job = seating.take("job", max(1, int(len(os.sched_getaffinity(0)) * shape.job_share)))
-        narrow = {"primary": cluster.primary("g0"), "router": cluster.routers()[0], "hub": None, None: None}[shape.narrow]
-        narrow_cores = seating.take("narrow", 1) if shape.narrow else []
+        of_job = seating.take("job", max(1, len(os.sched_getaffinity(0)) * 2 // 5))
+        narrow = {"primary": cluster.primary("g0"), "router": cluster.routers()[0], None: None}[shape.narrow]
         if narrow:
-            seating.seat(narrow.pid, narrow_cores)
-        if shape.stolen:
-            stack.enter_context(cores.stolen(narrow_cores[0], shape.stolen))
+            [core] = seating.take("narrow", 1)
+            seating.seat(narrow.pid, [core])
+            if shape.stolen:
+                stack.enter_context(cores.stolen(core, shape.stolen))
         rest = seating.take_rest("rest")
         for pid in lines + [process.pid or 0 for process in cluster.status() if not narrow or process.name != narrow.name]:
             seating.seat(pid, rest)
         stack.enter_context(seating.enforced())
-        yield Rig(cluster, of_job, narrow_cores)
+        yield Rig(cluster, of_job)
 
 
 def steps(*loads: tuple[float, int]) -> str:

@@ -2,8 +2,6 @@
 
 import argparse
 import asyncio
-import dataclasses
-import os
 import statistics
 import time
 from collections.abc import Callable
@@ -12,7 +10,7 @@ from typing import Any
 import pymongo
 
 from benchmarks.slice.sample import counters_of
-from drills import launcher, staging
+from drills import staging
 from drills.cluster import Cluster
 from drills.overload.rig import Rig, Shape, errors, per_s, rigged, steps
 from drills.staging import DATABASE, say
@@ -28,10 +26,6 @@ PAUSE_S = 3
 # On the slice, five groups get 5,835 writes a second, and the busiest item 189 moves.
 BUSIEST_PER_WRITE = 189 / 5835
 IDLE_TRANSACTIONS = 3000
-HUB = Shape(groups=4, router_threads=1, narrow="hub", stolen=0.7, round_trip_ms=3, job_share=0.2)
-# Each of the hub's documents is several times busier than at full size, where locks are held for longer.
-FEW_ITEMS = ("--even-items", "--items=50", "--pallets=1250")
-BOUND_SETTINGS = ("open_transactions_max", "open_transactions_per_ms", "open_transactions_blocked_percent")
 
 
 class Targets:
@@ -179,36 +173,6 @@ def busiest_item(options: argparse.Namespace, targets: Targets) -> Figures:
     }
 
 
-def thrashing(options: argparse.Namespace, targets: Targets) -> Figures:
-    """A slow hub with few items, after twice its rate for 3 s. The rules for the bound on open transactions take turns in one cluster."""
-    before, trigger_s, after_s, figures = 8, 3, 3 * options.seconds, {}
-    loads = steps((0.3, 2), (0.7, 2), (1, before - 4), (2, trigger_s), (1, after_s))
-    # At full size, a hub has a move for each 25 of the cluster's writes.
-    mix = [f"--rate={round(options.moves / 0.15)}"] if options.whole else [f"--rate={25 * options.moves}", "--hub"]
-    with rigged(dataclasses.replace(HUB, routers=options.routers), options) as rig:
-        for turn, rule in enumerate(options.rules):
-            values = {"default": [], "off": ["0", "0", "0"]}.get(rule, rule.split("/"))
-            changes = [f"{name}={value}" for name, value in zip(BOUND_SETTINGS, values, strict=False)]
-            launcher.run(rig.cluster.binary, "cluster", "settings", f"--uri={rig.cluster.uri}", *changes or [f"--reset={name}" for name in BOUND_SETTINGS])
-            with rig.narrowing_the_hub() as narrow:
-                report = rig.run(options.clients, *mix, loads, *FEW_ITEMS, meanwhile=narrow)
-            figures[f"{turn}: {rule}"] = run = {
-                "moves_before": round(per_s(report, "txns", before - 3, before)),
-                "moves_after": round(per_s(report, "txns", before + trigger_s + 1, before + trigger_s + after_s)),
-                "reruns_per_move": round(report["txn_retries"] / report["operations"]["move"]["count"], 3),
-                "backlog_at_end": report["timeline"][before + trigger_s + after_s - 1]["backlog"],
-                "txn_p99_ms": round(report["txn_p99_ms"]),
-                "errors": errors(report),
-                "machine_load": round(os.getloadavg()[0]),
-            }
-            say(f"thrashing, {rule}: {run}")
-            if rule == "default":
-                targets.at_least("moves a second after the trigger", run["moves_after"], options.moves)
-                targets.at_most("reruns for each move around the trigger", run["reruns_per_move"], 0.05)
-                targets.at_most("errors around the trigger", run["errors"], 0)
-    return figures
-
-
 def absent(options: argparse.Namespace, targets: Targets) -> Figures:
     """Transactions in a healthy group, while thousands of others are open and idle, and then while thousands wait for a group that is down."""
     figures: Figures = {}
@@ -266,6 +230,5 @@ STAGES: dict[str, Callable[[argparse.Namespace, Targets], Figures]] = {
     "burst": burst,
     "pause": pause,
     "busiest_item": busiest_item,
-    "thrashing": thrashing,
     "absent": absent,
 }

@@ -19,7 +19,6 @@ pub struct Config {
     /// How long a request waits for a group that has no primary.
     pub election_wait: Duration,
     pub transaction_lifetime: Duration,
-    pub open_limit: OpenLimit,
     /// One tenant may have half.
     pub cursors_max: usize,
     pub cursor_idle_limit: Duration,
@@ -91,23 +90,10 @@ pub struct Sparing {
     pub until_calm_for: Duration,
 }
 
-/// How many transactions may be open in a router before new ones wait. See journal/decisions/bounding-open-transactions.md.
-#[derive(Clone, Copy, Debug)]
-pub struct OpenLimit {
-    /// With 0, nothing bounds them.
-    pub places: usize,
-    /// There are so many places for each millisecond of the round trip to the groups, if that is more. With 0, their number is fixed.
-    pub places_per_ms: usize,
-    /// The bound shrinks while they wait for more documents than this, for each hundred of them. So it suits any number of routers.
-    /// With 0, it never does.
-    pub blocked_percent: usize,
-}
-
 /// The settings that may change while a router runs. `Config` has only their first values: read them by `Router::tuning`.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     pub transaction_lifetime: Duration,
-    pub open_limit: OpenLimit,
     pub cursors_max: usize,
     pub global_indexes_from_groups: usize,
     pub sparing: Sparing,
@@ -116,15 +102,9 @@ pub struct Tuning {
 
 impl From<&Config> for Tuning {
     fn from(config: &Config) -> Self {
-        let &Config { transaction_lifetime, open_limit, cursors_max, global_indexes_from_groups, sparing, .. } = config;
+        let &Config { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, .. } = config;
         let stale_roles_max = config.access.stale_roles_max;
-        Self { transaction_lifetime, open_limit, cursors_max, global_indexes_from_groups, sparing, stale_roles_max }
-    }
-}
-
-impl Default for OpenLimit {
-    fn default() -> Self {
-        Self { places: 128, places_per_ms: 24, blocked_percent: 30 }
+        Self { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, stale_roles_max }
     }
 }
 
@@ -149,7 +129,6 @@ impl Config {
             sparing: Sparing::default(),
             election_wait: Duration::from_secs(30),
             transaction_lifetime: Duration::from_secs(60),
-            open_limit: OpenLimit::default(),
             cursors_max: 50_000,
             cursor_idle_limit: Duration::from_secs(10 * 60),
             location_hints_from_groups: 8,

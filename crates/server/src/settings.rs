@@ -38,9 +38,6 @@ pub struct Settings {
     pub client_timeout_s: u64,
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
-    pub open_transactions_max: usize,
-    pub open_transactions_per_ms: usize,
-    pub open_transactions_blocked_percent: usize,
     pub default_max_time_ms: u64,
     pub drain_s: u64,
     pub stale_roles_s: u64,
@@ -98,7 +95,6 @@ pub enum LogWrites {
 
 impl Default for Settings {
     fn default() -> Self {
-        let open_limit = waybill_router::OpenLimit::default();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             cache_mib: 1024,
@@ -120,9 +116,6 @@ impl Default for Settings {
             query_memory_mib: 1024,
             query_disk_mib: 8192,
             cursors_max: 50_000,
-            open_transactions_max: open_limit.places,
-            open_transactions_per_ms: open_limit.places_per_ms,
-            open_transactions_blocked_percent: open_limit.blocked_percent,
             global_indexes_from_groups: 16,
             busy_requests_per_s: 5000,
             busy_for_s: 300,
@@ -184,9 +177,6 @@ replica_set          NAME/HOST:PORT, to pose as that replica set's only member; 
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
-open_transactions_max  new transactions wait while a router has this many under way; 0 for no bound [128]
-open_transactions_per_ms  or this many for each millisecond of its round trip to the groups, if that is more [24]
-open_transactions_blocked_percent  that bound shrinks while each hundred of them wait for more documents than this; 0 for never [30]
 default_max_time_ms  the maxTimeMS of a read that gives none, as setClusterParameter's defaultMaxTimeMS sets it; 0 for no limit [0]
 drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
 stale_roles_s        how long a router honours users' roles while the catalog serves only other routers [900]
@@ -206,7 +196,7 @@ test_expiry_speedup  with test_commands: history, receipts, sessions and cursors
 test_commands        allow fail points; never in production [false]";
 
     /// Those that `waybill cluster settings` can change while processes run.
-    pub const LIVE: [&str; 18] = [
+    pub const LIVE: [&str; 15] = [
         "history_s",
         "log_retention_mib",
         "disk_reserve_mib",
@@ -217,9 +207,6 @@ test_commands        allow fail points; never in production [false]";
         "busy_requests_per_s",
         "busy_for_s",
         "transaction_lifetime_s",
-        "open_transactions_max",
-        "open_transactions_per_ms",
-        "open_transactions_blocked_percent",
         "default_max_time_ms",
         "drain_s",
         "stale_roles_s",
@@ -315,9 +302,6 @@ test_commands        allow fail points; never in production [false]";
             ("client_timeout_s", settings.client_timeout_s, 1..=1 << 24),
             ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
             ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),
-            ("open_transactions_max", settings.open_transactions_max as u64, 0..=1 << 24),
-            ("open_transactions_per_ms", settings.open_transactions_per_ms as u64, 0..=1 << 24),
-            ("open_transactions_blocked_percent", settings.open_transactions_blocked_percent as u64, 0..=100),
             ("default_max_time_ms", settings.default_max_time_ms, 0..=i32::MAX as u64),
             ("drain_s", settings.drain_s, 0..=3600),
             ("stale_roles_s", settings.stale_roles_s, 2..=1 << 24),

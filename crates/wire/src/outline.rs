@@ -118,11 +118,7 @@ impl<'a> Outline<'a> {
 
     /// That is a batch's first document, update or delete. It has values too.
     pub(crate) fn first_statement(&self) -> Option<&'a RawDocument> {
-        self.first_of(self.batch_name()?)
-    }
-
-    /// Of an array that may come inside the command or as a sequence beside it.
-    pub(crate) fn first_of(&self, name: &'static str) -> Option<&'a RawDocument> {
+        let name = self.batch_name()?;
         self.sequences(name).find_map(Sequence::first).or_else(|| items(field(self.body(), name)).next())
     }
 

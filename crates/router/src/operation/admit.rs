@@ -5,12 +5,12 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use bson::{RawBsonRef, RawDocument};
 use rustc_hash::{FxBuildHasher, FxHasher};
 use waybill_catalog::Groups;
-use waybill_document::{Code, field, first_field, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Change, GroupId, Request, TransactionId};
 
 use super::{Context, Mode, Operation, Operations};
 use crate::error::{Advice, Error, Result};
-use crate::runtime::{Awaited, Entrant, Hotspot, Place, Rerun, Tenant};
+use crate::runtime::{Entrant, Hotspot, Place, Tenant};
 use crate::transaction::Start;
 
 /// A longer filter is not parsed before it has been admitted.
@@ -45,18 +45,15 @@ impl Operations {
             (Mode::Transaction { number, .. }, Some(session)) => Some(TransactionId { session, number }),
             _ => None,
         };
-        let (age, lost_over) = match id.map(|id| self.start_of(id)) {
+        let rerun = match id.map(|id| self.start_of(id)) {
             Some(Start::Repeated) => return Ok(None),
-            Some(Start::Rerun { age, lost_over }) => (Some(age), lost_over),
-            Some(Start::Fresh) | None => (None, None),
+            Some(Start::Rerun(rerun)) => Some(rerun),
+            Some(Start::Fresh) | None => None,
         };
-        let rerun = age.zip(lost_over).map(|(age, hotspot)| Rerun { age, hotspot });
         let Arrival { tenant, command, database, collection } = arrival;
         let kind = FxBuildHasher.hash_one((tenant, command, database, collection, id.is_some()));
-        let (entrant, limit) = (
-            Entrant { tenant, kind, begins_transaction: id.is_some(), age, rerun },
-            self.time_limit(context.time_limit),
-        );
+        let (entrant, limit) =
+            (Entrant { tenant, kind, begins_transaction: id.is_some(), rerun }, self.time_limit(context.time_limit));
         let entered =
             self.enter_gate(entrant, limit.clone(), || self.groups_for(database, collection, heading())).await;
         context.time_limit = limit.left();
@@ -73,12 +70,9 @@ impl Operations {
         Err(Error { cause, advice })
     }
 
-    /// It is a guess from the cached route, and a wrong one costs only time. A view, or a collection whose route has yet to be read,
-    /// may be anywhere.
+    /// It is a guess from the cached route, and a wrong one costs only time.
     fn groups_for(&self, database: &str, collection: &str, heading: Heading<'_>) -> Groups {
-        let Some(route) = self.routes().get(&[database, ".", collection].concat()) else {
-            return self.directory().groups().into();
-        };
+        let Some(route) = self.routes().get(&[database, ".", collection].concat()) else { return Groups::new() };
         let groups = match heading {
             Heading::Filter(filter) if filter.as_bytes().len() <= FILTER_BYTES_MAX => route.owners(filter).ok(),
             Heading::Insert(document) => route.owner(document).ok().map(|group| Groups::from_iter([group])),
@@ -95,18 +89,6 @@ impl Operation {
             Some(transaction) => transaction.place = transaction.place.take().or(place),
             None => self.place = place,
         }
-        self.note_awaited(Awaited::Work);
-    }
-
-    /// Comes before a request that it will wait for.
-    pub(super) fn note_asking(&self, group: GroupId) {
-        if self.transaction().is_some() {
-            self.note_awaited(if self.worker.is_troubled(group) { Awaited::Election } else { Awaited::Answer(group) });
-        }
-    }
-
-    pub(super) fn note_awaited(&self, awaited: Awaited) {
-        self.place().inspect(|place| place.note_awaited(awaited, self.worker.now().instant));
     }
 
     pub(super) fn place(&self) -> Option<&Place> {
@@ -124,18 +106,12 @@ pub(super) fn hotspot_of(group: GroupId, request: &Request) -> Option<Hotspot> {
         && target.query.filter.len() <= FILTER_BYTES_MAX
     {
         for (_, value) in trusted(&target.query.filter).iter().flatten() {
-            match value.as_document().and_then(|operators| field(operators, "$eq")).unwrap_or(value) {
+            match value {
                 RawBsonRef::Int32(number) => i64::from(number).hash(&mut hasher),
                 RawBsonRef::Int64(number) => number.hash(&mut hasher),
                 RawBsonRef::String(text) => text.hash(&mut hasher),
                 RawBsonRef::ObjectId(id) => id.hash(&mut hasher),
                 RawBsonRef::Binary(binary) => binary.bytes.hash(&mut hasher),
-                RawBsonRef::Double(number) => number.to_bits().hash(&mut hasher),
-                RawBsonRef::Decimal128(number) => number.bytes().hash(&mut hasher),
-                RawBsonRef::DateTime(date) => date.timestamp_millis().hash(&mut hasher),
-                RawBsonRef::Document(whole) if first_field(whole).is_some_and(|(name, _)| !name.starts_with('$')) => {
-                    whole.as_bytes().hash(&mut hasher)
-                }
                 _ => {}
             }
         }

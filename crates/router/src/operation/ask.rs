@@ -17,7 +17,7 @@ use super::admit::hotspot_of;
 use super::loss_guard::Dispatch;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::routing::{Repair, WayOut};
-use crate::runtime::{Answer, Awaited, Call, Question, in_box, rarely, reply_to};
+use crate::runtime::{Answer, Call, Question, in_box, rarely, reply_to};
 
 impl Operation {
     pub(crate) fn ask_read(
@@ -269,20 +269,7 @@ impl Operation {
                 None => {
                     suspect.inspect(|(transaction, hotspot)| transaction.suspect(*hotspot, true));
                     self.place().inspect(|place| place.stand_aside());
-                    let awaited = match suspect {
-                        _ if call.has_met_outage() => Awaited::Election,
-                        Some((_, hotspot)) => Awaited::Lock(hotspot),
-                        None => Awaited::Answer(group),
-                    };
-                    self.note_awaited(awaited);
-                    let since = self.worker.now().instant;
-                    let answer = rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out));
-                    let answer = Box::new(answer.await);
-                    if let (Awaited::Lock(_), Ok(_), Some(place)) = (awaited, &answer.result, self.place()) {
-                        place.note_lock_granted(self.worker.now().instant - since);
-                    }
-                    self.note_awaited(Awaited::Work);
-                    answer
+                    Box::new(rarely(|| self.worker.await_unless_overtaken(call, route, group, way_out)).await)
                 }
             };
             self.place().inspect(|place| place.note_word());
@@ -325,7 +312,6 @@ impl Operation {
 
     fn call<Q: Ask>(&self, group: GroupId, request: Q) -> Call<'_, Q> {
         let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
-        self.note_asking(group);
         self.worker.call(group, request, watch)
     }
 }

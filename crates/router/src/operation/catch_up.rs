@@ -172,7 +172,6 @@ impl Operation {
     async fn hear(&self, route: &Arc<Route>, group: GroupId) -> Result<Option<Acknowledged>, Cause> {
         let (Some(transaction), Some((freshness, _))) = (self.transaction(), self.freshness()) else { return Ok(None) };
         if freshness.answer(group).is_none() {
-            self.note_asking(group);
             let call = self.worker.call(group, request::FreshnessProbe, transaction.watch(group));
             match self.worker.await_unless_overtaken(call, route, group, WayOut::Abort).await.reply() {
                 Ok(answer) => {

@@ -36,7 +36,6 @@ impl Operation {
         };
         let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
             let request = request::Refresh { participation: transaction.participation(group), snapshot: to };
-            self.note_asking(group);
             self.worker.call(group, request, transaction.watch(group))
         });
         let unlocked = readings.iter().filter(|reading| !reading.locked_in().is_some_and(is_leased));

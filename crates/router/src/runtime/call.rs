@@ -74,10 +74,6 @@ impl<Q: Ask> Call<'_, Q> {
         self.unless(|links, id| links.awaits_lock(id) || links.has_met_outage(id))
     }
 
-    pub(crate) fn has_met_outage(&self) -> bool {
-        self.id.is_some_and(|id| self.worker.local().links.borrow().has_met_outage(id))
-    }
-
     fn unless(&mut self, stops: impl Fn(&Links, RequestId) -> bool) -> impl Future<Output = Option<Answer<Q::Reply>>> {
         poll_fn(move |context| match self.poll_answer(context) {
             Poll::Pending if self.id.is_some_and(|id| stops(&self.worker.local().links.borrow(), id)) => {

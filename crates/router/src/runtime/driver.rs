@@ -108,9 +108,9 @@ impl Driver<'_> {
         let (local, now) = (self.0.local(), self.0.now().instant);
         self.links().handle_timeout(now);
         local.timers.borrow_mut().fire(now);
-        local.gate.borrow_mut().begin_turn(now, &self.links(), self.0.process());
+        local.gate.borrow_mut().begin_turn(now, &self.links(), &self.0.process().gates);
         local.executor.run();
-        local.gate.borrow_mut().end_turn(now, &self.0.process().bound);
+        local.gate.borrow_mut().end_turn(now);
     }
 
     pub(crate) fn drain(&self, has_room: impl Fn(NodeId, usize) -> bool, apply: impl FnMut(Effect<'_>)) {

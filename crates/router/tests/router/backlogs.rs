@@ -7,7 +7,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{CommitRequest, Request};
-use waybill_router::{Advice, Arrival, Batching, Bottleneck, Heading, Mode, Result, WriteOp};
+use waybill_router::{Advice, Batching, Bottleneck, Mode, Result, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Pending};
@@ -196,23 +196,6 @@ fn writes_that_wait_for_a_lock_and_idle_transactions_use_up_no_places() {
     cluster.commit(0, id(1), Some(token)).unwrap();
     crowd.disperse(&mut cluster);
     writes.into_iter().for_each(|write| cluster.finish(write).unwrap());
-}
-
-#[test]
-fn commands_whose_groups_are_not_known_wait_for_a_full_group() {
-    let mut cluster = Cluster::with_stock();
-    let crowd = Crowd::settled(&mut cluster);
-    let enter = async |client: Client| {
-        let (mut context, tenant) = (client.context, std::net::IpAddr::from([10, 0, 0, CROWD]).into());
-        let arrival = Arrival { tenant, command: "find", database: "freight", collection: "a_view" };
-        client.worker.admit(&mut context, arrival, || Heading::Unknown).await.unwrap()
-    };
-    // They are too many to be a rare kind.
-    let unknown = Vec::from_iter((0..300).map(|_| cluster.start(0, enter)));
-    cluster.pass(50);
-    assert_eq!(unknown.iter().filter(|it| it.is_done()).count(), 4, "only the reserve may pass");
-    unknown.into_iter().for_each(|it| drop(cluster.finish(it)));
-    crowd.disperse(&mut cluster);
 }
 
 #[test]

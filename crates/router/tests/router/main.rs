@@ -48,7 +48,6 @@ mod modes;
 mod moves;
 mod numbers;
 mod one_round;
-mod open_bound;
 mod orders;
 mod outages;
 mod outcome_logs;

@@ -23,11 +23,7 @@ pub(super) fn write_metrics(status: &GateStatus, page: &mut Page) {
         places.get_or_create(&labels).set(line.places as i64);
         waits.get_or_create(&labels).set(line.wait.as_secs_f64());
     }
-    page.add(
-        "gate_waiting",
-        "Commands in line, by what is full: router, network, group, document or transactions",
-        waiting,
-    );
+    page.add("gate_waiting", "Commands in line, by what is full: router, network, group or document", waiting);
     page.add("gate_wait_seconds", "How long the next of those has waited", waits);
     page.add("gate_places", "How many commands may be under way for that cause, while there is a line", places);
     page.counter("gate_held", "Commands that have had to wait in line", status.held);

@@ -96,7 +96,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let query_bytes = (settings.query_memory_mib << 20) as usize;
     let transit_bytes_max = query_bytes / 4;
     let resources = Resources::new(query_bytes - transit_bytes_max, STAGE_BYTES_MAX, Some(scratch));
-    let Tuning { transaction_lifetime, open_limit, cursors_max, global_indexes_from_groups, sparing, stale_roles_max } =
+    let Tuning { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, stale_roles_max } =
         steward::tuning(settings);
     let access = AccessConfig {
         is_enforced: settings.auth,
@@ -118,7 +118,6 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         cursors_max,
         global_indexes_from_groups,
         transaction_lifetime,
-        open_limit,
         ..Config::new(config.catalog.clone())
     };
     settings.hasten([

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_router::{OpenLimit, Router, Sparing, Tuning};
+use waybill_router::{Router, Sparing, Tuning};
 
 use super::traffic::Traffic;
 use super::visits::{Mail, run_task};
@@ -55,11 +55,6 @@ impl Steward {
 pub(super) fn tuning(settings: &Settings) -> Tuning {
     Tuning {
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
-        open_limit: OpenLimit {
-            places: settings.open_transactions_max,
-            places_per_ms: settings.open_transactions_per_ms,
-            blocked_percent: settings.open_transactions_blocked_percent,
-        },
         cursors_max: settings.cursors_max,
         global_indexes_from_groups: settings.global_indexes_from_groups,
         sparing: Sparing {

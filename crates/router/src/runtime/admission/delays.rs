@@ -128,11 +128,6 @@ impl Path {
         }
     }
 
-    /// It is absent while the path is idle.
-    pub(super) fn transit(&self) -> Option<Duration> {
-        Some(self.latest.0.transit).filter(|transit| !transit.is_zero())
-    }
-
     pub(super) fn backlog_pressure(&self) -> f64 {
         self.latest.0.backlog.div_duration_f64(BACKLOG_TARGET.max(self.jitter))
     }

@@ -10,12 +10,9 @@ use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Instant, Timestamp};
 
-use super::bound::Awaited;
-use super::bound_line::Candidate;
 use super::gate::{Hotspot, Way};
 use super::line::{Ticket, Waiter};
 use super::place::Place;
-use super::status::Bottleneck;
 use crate::error::Cause;
 use crate::runtime::{LockWait, Runtime, Tenant, TimeLimit, rarely};
 
@@ -24,14 +21,11 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 const RERUN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// A command that holds nothing yet.
-#[derive(Clone, Copy)]
 pub(crate) struct Entrant {
     pub(crate) tenant: Tenant,
     /// It is a hash of the tenant, the command's name and its collection, and whether it begins a transaction.
     pub(crate) kind: u64,
     pub(crate) begins_transaction: bool,
-    /// That of a transaction whose last attempt was aborted, for whatever reason.
-    pub(crate) age: Option<Timestamp>,
     pub(crate) rerun: Option<Rerun>,
 }
 
@@ -45,15 +39,9 @@ pub(crate) struct Rerun {
 /// Dropping it leaves the line.
 struct Standing<'a> {
     worker: &'a Runtime,
-    spot: Spot,
+    spot: (Way, Tenant, Ticket),
     since: Instant,
     is_abandoned: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Spot {
-    Lane(Way, Tenant, Ticket),
-    Bound(u64),
 }
 
 impl Runtime {
@@ -64,33 +52,6 @@ impl Runtime {
         limit: TimeLimit,
         groups: impl FnOnce() -> Groups,
     ) -> Result<Place, Cause> {
-        let since = self.now().instant;
-        let (mut place, way) = self.pass_lanes(&entrant, &limit, groups).await?;
-        if !entrant.begins_transaction {
-            return Ok(place);
-        }
-        let (Entrant { tenant, kind, age, .. }, gate) = (entrant, &self.local().gate);
-        let full_group = if let Bottleneck::Group(group) = gate.borrow().bottleneck(way) { Some(group) } else { None };
-        let candidate = Candidate { tenant, flow: (kind, full_group), age, thread: gate.borrow().thread, since };
-        let (open, may_begin) = self.process().bound.arrive(candidate, self.now().instant);
-        if !may_begin {
-            // Reads and plain writes must not wait for the bound. It stands in for the lanes from here on.
-            place.stand_aside();
-            self.process().gates.held.add((self.now().instant == since).into());
-            rarely(|| self.await_bound(&entrant, open.number, since, limit)).await?;
-            open.leave_line();
-            open.note(Awaited::Work, self.now().instant);
-        }
-        place.open = Some(open);
-        Ok(place)
-    }
-
-    async fn pass_lanes(
-        &self,
-        entrant: &Entrant,
-        limit: &TimeLimit,
-        groups: impl FnOnce() -> Groups,
-    ) -> Result<(Place, Way), Cause> {
         let (gate, now) = (&self.local().gate, self.now().instant);
         let mut named = Groups::new();
         let way = match entrant.rerun {
@@ -99,25 +60,25 @@ impl Runtime {
             None if gate.borrow().is_open() => Way::Any,
             None => {
                 named = groups();
-                self.way_for(entrant, &named)
+                self.way_for(&entrant, &named)
             }
         };
         let is_free_to_begin = entrant.begins_transaction && entrant.rerun.is_none() && !gate.borrow().is_limited(way);
         let way =
             is_free_to_begin.then(|| gate.borrow_mut().way_for_new_kind(entrant.kind, now)).flatten().unwrap_or(way);
         if let Some(place) = gate.borrow_mut().try_enter(way, entrant.kind, now) {
-            return Ok((place, way));
+            return Ok(place);
         }
         rarely(|| async {
             self.process().gates.held.increment();
-            let place = self.stand_in_line(entrant, way, now, limit.clone()).await?;
+            let place = self.stand_in_line(&entrant, way, now, limit.clone()).await?;
             // A group that it may use can have filled while it waited, as happens in a rush.
-            let later = self.way_for(entrant, &named);
+            let later = self.way_for(&entrant, &named);
             if entrant.rerun.is_some() || gate.borrow().is_limited(way) || !gate.borrow().is_limited(later) {
-                return Ok((place, way));
+                return Ok(place);
             }
             drop(place);
-            Ok((self.stand_in_line(entrant, later, now, limit.clone()).await?, later))
+            self.stand_in_line(&entrant, later, now, limit).await
         })
         .await
     }
@@ -140,57 +101,35 @@ impl Runtime {
         since: Instant,
         limit: TimeLimit,
     ) -> Result<Place, Cause> {
+        let (gate, board) = (&self.local().gate, &self.process().gates);
         let (admit, admitted) = oneshot::channel();
         let waiter = Waiter { tenant: entrant.tenant, kind: entrant.kind, since, admit };
-        let age = entrant.rerun.map(|rerun| rerun.age);
-        let ticket = self.local().gate.borrow_mut().line.join(way, age, waiter);
-        self.process().gates.reruns_held.add(age.is_some().into());
-        self.await_turn(entrant, Spot::Lane(way, entrant.tenant, ticket), age, admitted, since, limit).await
-    }
-
-    async fn await_bound(&self, entrant: &Entrant, number: u64, since: Instant, limit: TimeLimit) -> Result<(), Cause> {
-        let (admit, admitted) = oneshot::channel();
-        self.local().gate.borrow_mut().candidates.insert(number, admit);
-        let age = entrant.age.unwrap_or(Timestamp::MAX);
-        self.await_turn(entrant, Spot::Bound(number), Some(age), admitted, since, limit).await
-    }
-
-    /// One that waits for other transactions gives an `age`. Those may need its connection, and it then begins out of turn.
-    async fn await_turn<T: Default>(
-        &self,
-        entrant: &Entrant,
-        spot: Spot,
-        age: Option<Timestamp>,
-        admitted: oneshot::Receiver<T>,
-        since: Instant,
-        limit: TimeLimit,
-    ) -> Result<T, Cause> {
-        let mut standing = Standing { worker: self, spot, since: self.now().instant, is_abandoned: true };
+        let ticket = gate.borrow_mut().line.join(way, entrant.rerun.map(|rerun| rerun.age), waiter);
+        let mut standing = Standing {
+            worker: self,
+            spot: (way, entrant.tenant, ticket),
+            since: self.now().instant,
+            is_abandoned: true,
+        };
         let admitted = pin!(async { admitted.await.expect("a waiter is taken out of line only to be admitted") });
-        let turn = pin!(async {
-            match age {
-                Some(age) => self.as_lock_wait(LockWait::Transaction { age }, admitted).await.unwrap_or_default(),
-                None => admitted.await,
-            }
-        });
         let outcome = limit
             .apply(pin!(async {
-                Ok(match entrant.rerun {
-                    Some(_) => Some(self.until(since + RERUN_WAIT_MAX, turn).await.unwrap_or_default()),
-                    None => self.until(since + WAIT_MAX, turn).await,
-                })
+                let Some(Rerun { age, .. }) = entrant.rerun else {
+                    return Ok(self.until(since + WAIT_MAX, admitted).await);
+                };
+                board.reruns_held.increment();
+                // It waits on account of a busy document, whose holder may need this command's connection.
+                let turn = pin!(self.as_lock_wait(LockWait::Transaction { age }, admitted));
+                Ok(Some(self.until(since + RERUN_WAIT_MAX, turn).await.flatten().unwrap_or_default()))
             }))
             .await;
-        let bottleneck = || match spot {
-            Spot::Lane(way, ..) => self.local().gate.borrow().bottleneck(way),
-            Spot::Bound(_) => Bottleneck::Transactions,
-        };
-        let turn = outcome.map_err(|late| {
+        let bottleneck = || gate.borrow().bottleneck(way);
+        let place = outcome.map_err(|late| {
             Cause::new(late.code, format!("{} while it waited for {}, which is overloaded", late.message, bottleneck()))
         })?;
         standing.is_abandoned = false;
-        turn.ok_or_else(|| {
-            self.process().gates.refused.increment();
+        place.ok_or_else(|| {
+            board.refused.increment();
             Cause::new(Code::IngressRequestRateLimitExceeded, format!("{} is overloaded", bottleneck()))
         })
     }
@@ -199,11 +138,8 @@ impl Runtime {
 impl Drop for Standing<'_> {
     fn drop(&mut self) {
         let (board, waited) = (&self.worker.process().gates, self.worker.now().instant - self.since);
-        let mut gate = self.worker.local().gate.borrow_mut();
-        match self.spot {
-            Spot::Lane(way, tenant, ticket) => _ = gate.line.leave(way, tenant, ticket),
-            Spot::Bound(number) => _ = gate.candidates.remove(&number),
-        }
+        let (way, tenant, ticket) = self.spot;
+        self.worker.local().gate.borrow_mut().line.leave(way, tenant, ticket);
         board.waited_micros.add(waited.as_micros() as u64);
         board.dropped.add(self.is_abandoned.into());
     }

@@ -3,11 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use rustc_hash::FxHashMap;
 use waybill_protocol::{GroupId, Instant, Term};
 
-use super::bound::Bound;
 use super::delays::{Path, Turns};
 use super::itineraries::Itineraries;
 use super::lane::{Lane, Load};
@@ -15,7 +12,6 @@ use super::line::Line;
 use super::place::Place;
 use super::ramp::Ramp;
 use super::status::{Board, Bottleneck, LineStatus};
-use crate::runtime::Shared;
 use crate::runtime::links::Links;
 
 /// Limits are reviewed this often.
@@ -43,7 +39,7 @@ const LANES_FOR_NEW_KINDS_MAX: usize = 64;
 const RESERVE: usize = 4;
 
 pub(in crate::runtime) struct Gate {
-    pub(super) thread: u64,
+    thread: u64,
     own: Lane,
     /// Why `own` was last cut.
     own_bottleneck: Bottleneck,
@@ -52,8 +48,6 @@ pub(in crate::runtime) struct Gate {
     /// Only those that are limited are here.
     lanes: BTreeMap<Way, Lane>,
     pub(super) line: Line,
-    /// This thread's transactions in the bound's line, by their numbers.
-    pub(super) candidates: FxHashMap<u64, oneshot::Sender<()>>,
     pub(super) itineraries: Itineraries,
     turns: Turns,
     paths: BTreeMap<GroupId, Path>,
@@ -73,7 +67,7 @@ pub(super) enum Way {
 }
 
 /// A document that a transaction may have lost a conflict over, by a hash of how its statement named it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Hotspot {
     pub(crate) group: GroupId,
     pub(crate) document: u64,
@@ -89,7 +83,6 @@ impl Gate {
             ramp: Ramp::new(now),
             lanes: BTreeMap::new(),
             line: Line::default(),
-            candidates: FxHashMap::default(),
             itineraries: Itineraries::default(),
             turns: Turns::default(),
             paths: BTreeMap::new(),
@@ -188,23 +181,17 @@ impl Gate {
     }
 
     /// Comes before a turn's tasks run.
-    pub(in crate::runtime) fn begin_turn(&mut self, now: Instant, links: &Links, process: &Shared) {
+    pub(in crate::runtime) fn begin_turn(&mut self, now: Instant, links: &Links, board: &Board) {
         self.own.reclaim_into(now, |taken_at, slot| self.ramp.note_return(taken_at, slot));
         self.lanes.values_mut().chain([&mut self.reserve]).for_each(|lane| lane.reclaim(now));
         if now - self.reviewed_at >= TICK {
             self.review(now, links);
-            let limit = process.tuning().open_limit;
-            process.bound.review(limit, self.round_trip(), links, now);
-            self.post_lines(now, &process.gates);
+            self.post_lines(now, board);
         }
     }
 
     /// Those whom this admits start in the next turn, so that the requests of work which has begun leave first.
-    pub(in crate::runtime) fn end_turn(&mut self, now: Instant, bound: &Bound) {
-        if !self.candidates.is_empty() {
-            let admitted = bound.admit(self.thread, now).into_iter();
-            admitted.filter_map(|number| self.candidates.remove(&number)).for_each(|admit| _ = admit.send(()));
-        }
+    pub(in crate::runtime) fn end_turn(&mut self, now: Instant) {
         self.admitted = 0;
         self.ramp.advance(self.own.take_heard(), now);
         while self.has_own_room()
@@ -221,13 +208,7 @@ impl Gate {
     }
 
     pub(in crate::runtime) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        (!self.line.is_empty() || !self.candidates.is_empty()).then_some(now + LOOK_AGAIN)
-    }
-
-    /// It is the mean over the groups in use. No wait for a lock is in it.
-    fn round_trip(&self) -> Option<Duration> {
-        let transits = || self.paths.values().filter_map(Path::transit);
-        transits().sum::<Duration>().checked_div(transits().count() as u32)
+        (!self.line.is_empty()).then_some(now + LOOK_AGAIN)
     }
 
     /// A rush is spread over several turns, so that the delays which it causes are seen before all of it is in.

@@ -9,16 +9,12 @@
 //! | A document's | Reruns of transactions that lost a conflict over it | There are any such reruns |
 //! | A new kind's | The first transactions of a kind that the thread has not met | Few of them have ended, for a second at most |
 //!
-//! A healthy cluster limits no lane. Otherwise each limit follows the delay that caused it, so that
+//! A healthy cluster limits no lane, and nobody waits. Otherwise each limit follows the delay that caused it, so that
 //! what has been admitted meets only short queues. A rush that comes before any delay can be seen is let in by steps; see `ramp`.
-//!
-//! A transaction that has passed the lanes must also have a place under the router's `bound`, which is always in force.
 //!
 //! Invariant: the line always moves. Every lane has a few places, and each place comes back after a bounded time, whatever its holder is
 //! waiting for. Only a command that holds nothing joins the line, so the gate is in no deadlock.
 
-mod bound;
-mod bound_line;
 mod delays;
 mod enter;
 mod gate;
@@ -29,8 +25,6 @@ mod place;
 mod ramp;
 mod status;
 
-pub(crate) use self::bound::Awaited;
-pub(super) use self::bound::Bound;
 pub(crate) use self::enter::{Entrant, Rerun};
 pub(super) use self::gate::Gate;
 pub(crate) use self::gate::Hotspot;

@@ -6,12 +6,9 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
 
 use smallvec::SmallVec;
-use waybill_protocol::{GroupId, Instant};
-
-use super::bound::{Awaited, OpenPlace};
+use waybill_protocol::GroupId;
 
 /// Its holder counts against the gate's limits until this is dropped, or until it has lapsed.
 #[derive(Default)]
@@ -26,8 +23,6 @@ pub struct Place {
     pub(super) first_group: OnceCell<GroupId>,
     /// It is among the ramp's spares, and counts until its holder has had word from a group.
     pub(super) spare: Option<Arc<Slot>>,
-    /// Only a transaction has one.
-    pub(super) open: Option<OpenPlace>,
 }
 
 /// One lane's part of a place.
@@ -60,18 +55,10 @@ impl Place {
         }
     }
 
-    /// Its holder is waiting for a lock, an election or the bound, and so loads nothing.
+    /// Its holder is waiting for a lock or an election, and so loads nothing.
     pub(crate) fn stand_aside(&self) {
         self.note_word();
         self.slots.iter().for_each(|slot| slot.give_back());
-    }
-
-    pub(crate) fn note_awaited(&self, awaited: Awaited, now: Instant) {
-        self.open.iter().for_each(|open| open.note(awaited, now));
-    }
-
-    pub(crate) fn note_lock_granted(&self, waited: Duration) {
-        self.open.iter().for_each(|open| open.note_lock_granted(waited));
     }
 
     pub(crate) fn end_in_commit(mut self) {

@@ -18,8 +18,6 @@ pub enum Bottleneck {
     Group(GroupId),
     /// They are reruns, and this group has the document that they lost.
     Document(GroupId),
-    /// The router has as many open as its bound allows.
-    Transactions,
 }
 
 /// Those that are waiting for one bottleneck.
@@ -62,13 +60,12 @@ impl Bottleneck {
             Self::Network => "network",
             Self::Group(_) => "group",
             Self::Document(_) => "document",
-            Self::Transactions => "transactions",
         }
     }
 
     pub fn group_name(self) -> Option<String> {
         match self {
-            Self::Router | Self::Network | Self::Transactions => None,
+            Self::Router | Self::Network => None,
             Self::Group(group) | Self::Document(group) => Some(GroupEntry::name_of(group)),
         }
     }
@@ -79,7 +76,6 @@ impl std::fmt::Display for Bottleneck {
         match *self {
             Self::Router => f.write_str("this router"),
             Self::Network => f.write_str("the network between this router and the groups"),
-            Self::Transactions => f.write_str("this router's room for open transactions"),
             Self::Group(group) => write!(f, "group {}", GroupEntry::name_of(group)),
             Self::Document(group) => write!(f, "a document in group {}", GroupEntry::name_of(group)),
         }

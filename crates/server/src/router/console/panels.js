@@ -99,7 +99,6 @@ export function lines(all, groups) {
       network: "The network is slow",
       group: `Group ${group} is full`,
       document: `Reruns, over a document in ${group}`,
-      transactions: "Many transactions are open",
     }[cause];
     return html("li", {},
       html("div", { class: "row" }, html("b", {}, why), quiet(`${count(waiting)}, for ${duration(wait_ms)}`)),
