@@ -224,6 +224,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |
 | [Workers draft, and one thread decides](workers.md) | 2027-01-08 | current |
+| [Bounding open transactions](bounding-open-transactions.md) | 2027-01-10 | current |
 | [In a cluster of one group, a write carries its claim](claiming-writes.md) | 2027-01-10 | current |
 | [Letting whatever nobody waits for ride](riders.md) | 2027-01-10 | current |
 | [One gate: work waits before it holds anything](the-gate.md) | 2027-01-10 | current |

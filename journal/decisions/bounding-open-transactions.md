@@ -2,6 +2,9 @@
 
 *2027-01-10 · speed · current*
 
+**The bound is not in the product yet.** It was built in 93bbda00 to 0e59e8e5, and 5245635c took it out until its rule has been chosen at full size. `git revert 5245635c` brings back all that this page names,
+with fixes for `bulk_write_command_passes_a_full_groups_line` and `reruns_wait_behind_another_document_with_a_compound_id`.
+
 **Problem.** On sixty groups a backlog fed itself by lock thrashing. [The gate](the-gate.md) steers by delays, and takes a place back when its holder waits for a lock, so the more that blocked, the more it let in.
 A patch that allowed each router 100 open transactions took the median router's p99 from 6.8 s to 0.5 there. It had no regard for promise 5, and a fixed size.
 
