@@ -357,6 +357,8 @@ impl Reply {
                 let message = self.0.as_ref().and_then(|body| body.get_str("errmsg").ok()).unwrap_or_default();
                 sent("finalizeUpgrade") || sent("addShard") && message.contains("does not speak format")
             }
+            // A member of the recipient has long been behind.
+            Some(Code::UnsatisfiableWriteConcern) => sent("moveChunk"),
             Some(Code::CursorNotFound) => sent("getMore"),
             // Its sender checks that the group is a spare.
             Some(Code::ShardNotFound) => sent("shrinkGroup"),
