@@ -49,8 +49,8 @@ def mark_stores(directory, format_):
 
 
 def pass_check_of_prepares(directory):
-    """No older build is at hand to settle those of format 29. A store of format 32 is not checked, and still settles them itself."""
-    mark_stores(directory, 32)
+    for store in directory.glob("*/store"):
+        (store.parent / "settle-prepared").touch()
 
 
 @contextlib.contextmanager
@@ -201,7 +201,7 @@ def test_a_backup_and_an_archive_restore_whole(written_in, copy, flags, tmp_path
 
 
 @pytest.mark.parametrize("last_opened_in", [29, 30, 31])
-def test_prepares_of_format_29_are_refused_and_left_for_an_older_build_to_settle(last_opened_in, tmp_path):
+def test_prepares_of_format_29_are_refused_and_left_untouched(last_opened_in, tmp_path):
     def files():
         return {path: path.read_bytes() for path in [tmp_path / "cluster.toml", *tmp_path.glob("*-[abc]/**/*")] if path.is_file()}
 

@@ -488,6 +488,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [A vouched recipient lacks what a removed group sent it](lost-groups/bug-vouched_recipient_lacks_what_a_removed_group_sent_it.md) | 2027-01-10 | fixed |
 | [A vouching drops a unique index everywhere](lost-groups/bug-vouching_drops_a_unique_index_everywhere.md) | 2027-01-10 | fixed |
 | [An early vouching was accepted, and left no primary](lost-groups/bug-early_vouching_is_accepted_and_leaves_no_primary.md) | 2027-01-10 | fixed |
+| [An upgrade from format 29 strands a cluster that has a prepare](lost-groups/bug-upgrade_from_format_29_strands_a_cluster_with_a_prepare.md) | 2027-01-10 | fixed |
 | [The broken index of a unique shard key stops writes for good](lost-groups/bug-broken_index_of_a_unique_shard_key_stops_writes_for_good.md) | 2027-01-10 | fixed |
 
 ## Operations

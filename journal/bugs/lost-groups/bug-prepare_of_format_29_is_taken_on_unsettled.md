@@ -9,7 +9,7 @@
 **Fix.** A node reads its store and the rest of its log, without writing, and refuses to start if they hold an undecided prepare of one round (`server/src/node/format_29.rs`). `cluster up` checks every directory before it starts any process.
 Stores that 0.3.0 or 0.4.0 has opened are checked too, until format 32 is finalised.
 
-**The way on is release 0.4.0**, and not the build that wrote the store. Across machines, the nodes with no such prepare will have started and marked their directories, which 0.1.0 then refuses. 0.4.0 opens both kinds.
+**The way on was release 0.4.0** [until format 33](bug-upgrade_from_format_29_strands_a_cluster_with_a_prepare.md), and not the build that wrote the store. Across machines, the nodes with no such prepare will have started and marked their directories, which 0.1.0 then refuses. 0.4.0 opens both kinds.
 
 | Option, by reading | Why not |
 |---|---|
@@ -21,4 +21,4 @@ Stores that 0.3.0 or 0.4.0 has opened are checked too, until format 32 is finali
 
 **Left.** The code that settles such prepares stays, since a member of 0.4.0 can hold one during a rolling upgrade. That takes a `finalize` of 0.4.0, with every group up, before it had settled them. `node --check` cannot read a running store, so a rolling restart learns of one only as that member fails to start.
 
-**Tests.** The script, which takes the recorded cluster through 0.4.0, and `test_prepares_of_format_29_are_refused_and_left_for_an_older_build_to_settle`. `one_whose_only_refusal_is_lost_commits_nowhere`, which expected the bug, has gone: it put the prepare into a running group.
+**Tests.** The script, and `test_prepares_of_format_29_are_refused_and_left_untouched`. `one_whose_only_refusal_is_lost_commits_nowhere`, which expected the bug, has gone: it put the prepare into a running group.
