@@ -25,6 +25,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [The release builds of c36c73c5 and b746c952, side by side](release-builds-beside-b746c952.md) | 2027-01-10 | record |
 | [The slice's baseline: 6f5f76c9 beside 7d2594bc](slice-baseline.md) | 2027-01-10 | record |
 | [The targets, and where each stands](targets.md) | 2027-01-10 | current |
+| [What the fixes of format 33 cost](cost-of-the-fixes-of-format-33.md) | 2027-01-10 | record |
 | [Where the time goes at full size](where-the-time-goes.md) | 2027-01-10 | record |
 | [Where the time went in the first two runs at full size](first-two-runs-at-full-size.md) | 2027-01-10 | record |
 

@@ -7,6 +7,9 @@ In the other rows, each change was measured beside the commit before it. The lin
 A row marked † was not measured again, and is from [an earlier comparison of release builds](gate-links-and-riders-together.md).
 Rows marked § are of [the release build of 652b414f](final-build-beside-03e05727.md). A run is *disturbed* if the machine's host took much of its CPU time.
 
+**Format 33's first build made [a fifth fewer writes per CPU-second](cost-of-the-fixes-of-format-33.md) than 0.5.0,** with a stale profile of branches. The rows below are from before it.
+[A bound on open transactions](../decisions/bounding-open-transactions.md) is built, and is not yet in the product. It cut a drill's reruns for each move from 0.6 to 0.08.
+
 ## The main job
 
 | | Target | Now | Before |
