@@ -7,7 +7,7 @@ when the application is pointed at the new cluster. Its inserts get error 371, s
 The standby has the same hole: it acknowledges the command, where other changes get 371, and the follower undoes it unannounced within 10 s.
 
 Promise: a standby holds the source's key zones, and a planned switch "stops the source's writes for good" and "nothing is lost"
-(docs/operate/standby.md), P194. Issue 79: "Nothing is acknowledged after the stop that the standby will not get."
+(docs/operate/standby.md), P194. The rule is: "Nothing is acknowledged after the stop that the standby will not get."
 
 Cause: the row of `updateZoneKeyRange` in crates/wire/src/commands/mod.rs says `Own`, though since 344b3822 ranges are the source's.
 

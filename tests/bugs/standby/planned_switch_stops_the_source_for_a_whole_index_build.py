@@ -6,7 +6,7 @@ seconds here, and hours for a large collection. It cannot be undone or skipped. 
 command waits first, and the outage is under a second.
 
 Promise: "Once the standby has caught up, and has room, it stops the source's writes", and a build "counts as lag" (docs/operate/standby.md).
-The manual no longer tells the operator to check the lag first. Issue 79: "A planned switch proves that the standby can take the rest before
+The manual no longer tells the operator to check the lag first. The rule is: "A planned switch proves that the standby can take the rest before
 it stops anything."
 
 Cause: `reach` in crates/backup/src/backup/standby/promote.rs returns as soon as `consistentTime` has passed the source's present, which a

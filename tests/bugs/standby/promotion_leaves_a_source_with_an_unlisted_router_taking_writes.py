@@ -6,7 +6,7 @@ applications write through it. The command exits 0, the source goes on, and what
 follows if routers have been added or replaced since the follower began.
 
 Promise: "If any of the source answers after all, the command stops its writes for good" (docs/operate/standby.md), P192. The manual does not
-ask for a URI with every router. Issue 79: "If any part of the source answers, it is not lost."
+ask for a URI with every router. The rule is: "If any part of the source answers, it is not lost."
 
 Cause: `OldSource::reach` in crates/backup/src/backup/standby/old_source.rs probes only the hosts of the connection strings. `take_over` stores
 no others, though the source's catalog lists its routers.
