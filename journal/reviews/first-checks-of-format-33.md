@@ -64,6 +64,7 @@ The others were not tried: a real 462 for a commit, a `getMore` or a stream; fro
 | Two tests in `test_reused_numbers.py`; the retry in `test_archive.py` | Not checked. Those cut an 8 MiB write where they cut a small one, and this repeats its statement unchanged, since other copies are now refused |
 | `long_batches_receipts_depose_a_primary` | Unchanged, but its short retries are now refused, so it may no longer reach its trigger. It needs restaging |
 | The simulator's list of errors that faults explain | Not checked. It gains error 100 for `moveChunk`, which the manual promises. Seed 234 met it, with a member of the recipient that had lost its disk and was cut off from its primary |
+| The first `hello` of a cut-off router, in `frontend.rs` | Not checked. It must now take 45 to 100 ms, where it had to take over 200. That follows the fix for a restart after a cut, and is why a wide threshold draws clients back |
 | `stays_committed`, `numbers.go` and `check_flood.go` | Their excuses are deleted. The flood has not been run since |
 
 Still loosened: the crowds in `backlogs.rs`, and the brief's three drills, which do not judge the other traffic's p99. The three failures that were never traced are still not.

@@ -336,7 +336,9 @@ fn a_router_that_is_cut_off_turns_a_driver_away_and_leaves_it_its_pool() {
         let (mut monitor, mut pooled) = (Rig::cut_off(), Rig::cut_off());
         let began = monitor.now.instant;
         let version = monitor.ask(&handshake(driver, &rawdoc! {})).get_document("topologyVersion").unwrap().to_owned();
-        assert!(monitor.now.instant - began > Duration::from_millis(200), "{driver} would go on choosing it");
+        let took = monitor.now.instant - began;
+        assert!(took > Duration::from_millis(45), "{driver} would go on choosing it");
+        assert!(took < Duration::from_millis(100), "{driver} would prefer a router that is draining");
         let hello = rawdoc! { "hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 10_000, "$db": "admin" };
         assert_eq!(monitor.ask(&hello).get_f64("ok").unwrap(), 1.0, "{driver}");
         assert!(monitor.now.instant - began > Duration::from_secs(10), "{driver} would choose it again at once");
