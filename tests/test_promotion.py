@@ -173,6 +173,7 @@ def test_a_source_that_is_full_of_connections_is_not_taken_for_lost():
     with Cluster.running(1, settings={"connections_max": 50}) as source, Cluster.running(1) as standby:
         pair = Pair(source, standby)
         with pair.near, pair.far:
+            eventually(lambda: len(pair.near.admin.command("standbyStatus")["routers"]) == len(source.ports), "the routers are listed")
             with pair.following():
                 pass
             with contextlib.ExitStack() as rush:

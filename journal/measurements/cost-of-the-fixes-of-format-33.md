@@ -2,7 +2,21 @@
 
 *2027-01-10 · performance · record*
 
-**The new build makes about a fifth fewer writes per CPU-second than 0.5.0.** Its median is below the old build's range in all five cases. **How much is due to the fixes, and how much to a stale profile of branches, was not measured.**
+**With a fresh profile of branches, no cost shows.** The first build had a stale one, and made about a fifth fewer writes per CPU-second than 0.5.0.
+
+## With a fresh profile
+
+63045b37 took five turns with 5bed3c7c, by the method below. Cells are writes per CPU-second, in order. Each new median is within the old build's range.
+The host stole up to 24% in the first two rounds, mostly from the old build, which could hide a loss of a few percent. A few fixes came between the two measurements too.
+
+| | Old | New |
+|---|--:|--:|
+| `one-128` | 2,848; 3,146; 3,277; 3,660; 3,441 | 3,189; 3,200; 3,486; 3,215; 3,573 |
+| `five-flat` | 1,273; 1,590; 1,668; 1,749; 1,754 | 1,576; 1,667; 1,743; 1,713; 1,799 |
+| `hot` | 525; 585; 627; 638; 609 | 578; 639; 629; 667; 628 |
+| `five-2000` | 569; 576; 577; 552; 590 | 546; 557; 585; 546; 593 |
+
+## With the stale one
 
 **Method.** Old is 5bed3c7c (0.5.0), and new is f0a9c52f. Both are `make build`, on a virtual machine with 32 AMD EPYC cores that ran nothing else. They took turns three times, old first, running `python3 -m benchmarks.headline BINARY CASE --seconds 5`. No operation failed, and every audit was clean.
 

@@ -7,7 +7,7 @@ In the other rows, each change was measured beside the commit before it. The lin
 A row marked † was not measured again, and is from [an earlier comparison of release builds](gate-links-and-riders-together.md).
 Rows marked § are of [the release build of 652b414f](final-build-beside-03e05727.md). A run is *disturbed* if the machine's host took much of its CPU time.
 
-**Format 33's first build made [a fifth fewer writes per CPU-second](cost-of-the-fixes-of-format-33.md) than 0.5.0,** with a stale profile of branches. The rows below are from before it.
+**Format 33's fixes [show no cost](cost-of-the-fixes-of-format-33.md) beside 0.5.0,** though a stale profile of branches cost a fifth. The rows below are from before them.
 [A bound on open transactions](../decisions/bounding-open-transactions.md) is built, and is not yet in the product. It cut a drill's reruns for each move from 0.6 to 0.08.
 
 ## The main job
@@ -87,4 +87,5 @@ Rows marked § are of [the release build of 652b414f](final-build-beside-03e0572
 
 75 scripts are open in all, for a target of 5. Three can lose or repeat a write, each through a driver's own bug when a router is killed. 29 are hangs, and the rest other broken promises.
 One is worse than in 0.5.0: [a cut-off router draws clients back](../bugs/operations/bug-cut_off_router_draws_its_clients_back_and_fails_their_writes.md).
+A promotion [can still take a full source for lost](../bugs/standby/bug-promotion_takes_a_source_in_a_rush_of_connections_for_lost.md), which has no open script.
 The last 23 fixes have had no check of their own. The gates of format 32, which are always open, have not all been deleted.
