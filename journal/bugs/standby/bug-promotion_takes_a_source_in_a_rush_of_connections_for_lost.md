@@ -13,6 +13,7 @@
 **What is left.** A full source is still taken for lost if only a load balancer can be reached, or if it has listed no routers, as before format 33.
 
 **Left.** A full source is still taken for lost if the follower has learnt of none of its routers: before format 33 is finalised, or if it followed only in the routers' first seconds.
-The test showed that on a quiet machine, seven times in seven, and now waits until the routers are listed. Nobody else has checked that change. With no list, the stored hosts should count as routers' own.
+The test showed that on a quiet machine, seven times in seven, and this script and [its sibling](bug-promotion_leaves_a_source_with_an_unlisted_router_taking_writes.md) twice in six each. A new cluster lists its routers up to a second late, and a follower reads the list every 10 s.
+All three now wait until the routers are listed. Nobody else has checked that change. With no list, the stored hosts should count as routers' own.
 
 **Test.** `test_a_source_that_is_full_of_connections_is_not_taken_for_lost` in `tests/test_promotion.py`, and [the script](../../../tests/bugs/standby/promotion_takes_a_source_in_a_rush_of_connections_for_lost.py).

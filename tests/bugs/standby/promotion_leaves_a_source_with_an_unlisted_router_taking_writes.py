@@ -17,7 +17,7 @@ import os
 import signal
 
 import pymongo
-from _cluster import Cluster, run
+from _cluster import Cluster, require, run
 from _standby_following import following
 from _standbys import promote
 
@@ -26,6 +26,7 @@ def finding():
     with Cluster(groups=1, cache_mib=64) as source, Cluster(groups=1, port_offset=20, cache_mib=64) as standby:
         near, far = pymongo.MongoClient("127.0.0.1", source.port + 1), standby.client()
         near.freight.parcels.insert_one({})
+        require(lambda: len(near.admin.command("standbyStatus").get("routers", source.routers())) == 2, "the new routers to be listed")
         uri = source.uri if os.environ.get("CONTROL") == "1" else f"mongodb://127.0.0.1:{source.port}/"
         with following(uri, standby.uri, near, far):
             os.kill(source.routers()[0]["pid"], signal.SIGKILL)

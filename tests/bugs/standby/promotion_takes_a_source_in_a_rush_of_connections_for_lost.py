@@ -19,7 +19,7 @@ import threading
 import time
 
 import pymongo
-from _cluster import Cluster, run
+from _cluster import Cluster, require, run
 from _standby_following import following
 from _standbys import promote
 
@@ -42,6 +42,7 @@ def finding():
     with Cluster(groups=1, cache_mib=64, connections_max=SEATS) as source, Cluster(groups=1, port_offset=20, cache_mib=64) as standby:
         near, far, over = pymongo.MongoClient("127.0.0.1", source.port), standby.client(), threading.Event()
         near.freight.parcels.insert_one({})
+        require(lambda: len(near.admin.command("standbyStatus").get("routers", source.routers())) == 2, "the new routers to be listed")
         with following(source.uri, standby.uri, near, far):
             if os.environ.get("CONTROL") != "1":
                 threading.Thread(target=rush, args=([source.port + n for n in range(len(source.routers()))], over), daemon=True).start()
